@@ -2,6 +2,9 @@
 
 A bug is saved if the minimized form of a listed finding diverges with that bug alone. A directory holds
 NAME/bug.patch, and optionally index.json: [{"name": NAME, "functions": [the patched functions]}].
+
+The set `real`, or a directory of NAME/bug.toml and NAME/fix.patch, has public bugs of released daemons.
+Each of those gets a trial of its own, which ends once the bug is saved.
 """
 
 import argparse
@@ -16,6 +19,9 @@ import msgspec
 from benchmarks.campaigns import run_campaign
 from benchmarks.score.bug_sets import SET_NAMES, load_bug_set
 from benchmarks.score.builds import SetBuilds
+from benchmarks.score.real.bugs import RealBug, find_real_bugs
+from benchmarks.score.real.reporting import format_real_table, format_real_trial
+from benchmarks.score.real.trial import RealTrial, TrialSettings, run_trial
 from benchmarks.score.reporting import format_table, format_trial
 from benchmarks.score.scoring import TrialScore, score_trial
 
@@ -29,6 +35,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--core-hours", type=float, default=2, help="of a trial; a draw gets a quarter")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
+    parser.add_argument("--bugs", nargs="+", metavar="NAME", help="only these real bugs")
     parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
     parser.add_argument("--search", default="", metavar="TOML", help="search settings: 'stages.lift = 0'")
     parser.add_argument("--keep-unpatched", action="store_true", help="as for `forkhunt clients build`")
@@ -59,10 +66,38 @@ def _run_trial(builds: SetBuilds, seed: int, directory: Path, arguments: argpars
     return score_trial(builds, seed, duration_s, report, directory, arguments.jobs)
 
 
+def _score_real_bugs(bugs: list[RealBug], arguments: argparse.Namespace) -> None:
+    if arguments.search or arguments.keep_unpatched:
+        raise SystemExit("--search and --keep-unpatched apply only to sets of planted bugs")
+    if unknown := set(arguments.bugs or ()) - {bug.name for bug in bugs}:
+        raise SystemExit(f"unknown bug {min(unknown)!r}; expected {', '.join(bug.name for bug in bugs)}")
+    budget_s = arguments.core_hours * 3600
+    settings = TrialSettings(arguments.builds_dir, budget_s, arguments.jobs, arguments.forkhunt)
+    trials = []
+    for bug in bugs:
+        if arguments.bugs and bug.name not in arguments.bugs:
+            continue
+        if "build" in arguments.steps:
+            bug.build_releases(arguments.builds_dir)
+        for seed in arguments.seeds:
+            score_path = arguments.output_dir / f"{bug.name}-{seed}.json"
+            if "run" in arguments.steps:
+                trial = run_trial(bug, seed, score_path.with_suffix(""), settings)
+                score_path.write_bytes(msgspec.json.encode(trial))
+            if "print" in arguments.steps:
+                trials.append(msgspec.json.decode(score_path.read_bytes(), type=RealTrial))
+                print(format_real_trial(trials[-1]), flush=True)
+    if trials:
+        print(f"\n{format_real_table(trials)}\n")
+
+
 def main() -> None:
     """Run the benchmark."""
     arguments, trials = _parse_arguments(), []
     for name in arguments.sets:
+        if real_bugs := find_real_bugs(name):
+            _score_real_bugs(real_bugs, arguments)
+            continue
         for seed in arguments.seeds:
             builds = SetBuilds(load_bug_set(name, seed), arguments.builds_dir, arguments.keep_unpatched)
             score_path = arguments.output_dir / f"{builds.bug_set.name}-{seed}.json"

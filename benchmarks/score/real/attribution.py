@@ -1,0 +1,102 @@
+"""Decides whether a minimized scenario shows one particular bug (journal/decisions/real-bug-score.md).
+
+A release has many bugs, and the next one fixes many. So the scenario must also pass when only this bug is
+fixed. Another build can miss a narrow window by chance, so that pass needs evidence of its own.
+"""
+
+from collections.abc import Callable
+from functools import cache
+from math import comb
+from pathlib import Path
+from typing import Final, Literal
+
+from msgspec import structs
+
+from benchmarks.score.real.bugs import RealBug, Role
+from forkhunt.builder.build import COPY_SUFFIX
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.plugins import load_protocol
+from forkhunt.model.failures import mask_values
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.simulator import Simulator, create_simulator
+
+Attribution = Literal["saved", "not reproduced", "other bug", "fails on the fixed release", "unconfirmed"]
+Runner = Callable[[Role, Scenario], RunResult]
+
+MAX_SEED_COUNT: Final = 48
+SIGNIFICANCE_LEVEL: Final = 0.01
+
+
+def list_symptoms(result: RunResult) -> set[str]:
+    """Return what is wrong in `result`, in terms that do not depend on the build or the seed."""
+    symptoms = {mask_values(failure.message.partition("\n")[0]) for failure in result.failures}
+    symptoms |= {violation.rule for violation in result.violations}
+    return symptoms | ({"fork"} if result.divergences or result.contradictions else set())
+
+
+def _has_passed(result: RunResult) -> bool:
+    # A cluster that finalizes nothing shows no symptom either.
+    return not list_symptoms(result) and result.ending in ("finished", "lag")
+
+
+def _has_equal_faults(first: RunResult, second: RunResult) -> bool:
+    """Return whether both runs have the same logged events and file operations until their last rule."""
+    if not first.rule_start_times or first.rule_start_times != second.rule_start_times:
+        return False
+    last_time_ms = max(first.rule_start_times.values())
+    first_events, second_events = (
+        [(item.time_ms, item.node, item.name) for item in result.events if item.time_ms <= last_time_ms]
+        for result in (first, second)
+    )
+    return first_events == second_events
+
+
+def _is_rarer_with_patch(run: Runner, scenario: Scenario, symptoms: set[str]) -> bool:
+    """Return whether, with other seeds, the patch makes `symptoms` significantly rarer, by a sign test."""
+    counts: dict[Role, int] = {"affected": 0, "patched": 0}
+    # The scenario's own seed was selected for its result, so it is no sample.
+    for seed in range(scenario.seed ^ 1, (scenario.seed ^ 1) + 2 * MAX_SEED_COUNT, 2):
+        for role in counts:
+            result = run(role, structs.replace(scenario, seed=seed % (1 << 63)))
+            counts[role] += bool(symptoms & list_symptoms(result))
+        total = sum(counts.values())
+        if sum(comb(total, count) for count in range(counts["patched"] + 1)) <= SIGNIFICANCE_LEVEL * 2**total:
+            # A fix that leaves a quarter of the occurrences is not the fix of this cause.
+            return 4 * counts["patched"] < counts["affected"]
+    return False
+
+
+def attribute_scenario(run: Runner, scenario: Scenario) -> Attribution:
+    """Return "saved" if `scenario` shows the bug whose three builds `run` runs, and else why not."""
+    affected = run("affected", scenario)
+    if not (symptoms := list_symptoms(affected)):
+        return "not reproduced"
+    patched = run("patched", scenario)
+    if symptoms & list_symptoms(patched):
+        return "other bug"
+    if not _has_passed(run("fixed", scenario)):
+        return "fails on the fixed release"
+    is_confirmed = _has_passed(patched) and (
+        _has_equal_faults(affected, patched) or _is_rarer_with_patch(run, scenario, symptoms)
+    )
+    return "saved" if is_confirmed else "unconfirmed"
+
+
+@cache
+def _load_simulator(campaign_path: Path, release: str) -> Simulator:
+    """Return a simulator in which the builds of `campaign_path` have the names of those of `release`."""
+    campaign, builds = load_campaign(campaign_path)
+    renamed = dict(zip((release, release + COPY_SUFFIX), builds.values(), strict=True))
+    return create_simulator(load_protocol(campaign.protocol), renamed)
+
+
+def attribute_form(bug: RealBug, builds_directory: Path, form: bytes) -> Attribution:
+    """Like `attribute_scenario`, for an encoded scenario of a campaign on the affected release."""
+
+    def load_simulator(role: Role) -> Simulator:
+        return _load_simulator(bug.get_campaign_path(builds_directory, role), bug.details.affected)
+
+    scenario = decode_scenario(form, load_simulator("affected").protocol)
+    return attribute_scenario(lambda role, variant: load_simulator(role).run(variant), scenario)

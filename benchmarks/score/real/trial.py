@@ -1,0 +1,156 @@
+"""Runs a campaign on one bug's affected release, until the bug is saved or the CPU budget is used."""
+
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from contextlib import contextmanager, suppress
+from math import ceil
+from multiprocessing import get_context
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import psutil
+from msgspec import Struct
+
+from benchmarks.score.bug_sets import get_short_name
+from benchmarks.score.real.attribution import Attribution, attribute_form
+from benchmarks.score.real.bugs import Kind, RealBug
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.config import CONFIG_NAME, Cluster
+from forkhunt.model.errors import UnavailableError
+from forkhunt.model.evidence import CauseLocation
+
+POLL_INTERVAL_S: Final = 2.0
+# The CPU budget ends a trial. A duration is wall time, which would end it early on a busy machine.
+_DURATION_FACTOR: Final = 20
+
+
+class TrialSettings(NamedTuple):
+    """`executable` is another checkout's `forkhunt`, which runs the campaign instead of this one."""
+
+    builds_directory: Path
+    budget_s: float
+    job_count: int
+    executable: Path | None = None
+
+
+class Form(NamedTuple):
+    """The minimized `scenario` of the finding or blocking report `item_id`."""
+
+    item_id: str
+    item_kind: str
+    scenario: bytes
+    locations: tuple[CauseLocation, ...]
+
+
+class FormScore(Struct):
+    """`cpu_seconds` is the campaign's CPU time when the form was first listed."""
+
+    item_id: str
+    item_kind: str
+    cpu_seconds: float
+    attribution: Attribution
+    is_located: bool
+
+
+class RealTrial(Struct):
+    """Only ids and counts describe the forms of other bugs, since those can be unpublished."""
+
+    name: str
+    kind: Kind
+    seed: int
+    cpu_seconds: float
+    scenario_count: int
+    forms: list[FormScore]
+
+    def get_saved_form(self) -> FormScore | None:
+        """Return the first form that shows the bug."""
+        return next((form for form in self.forms if form.attribution == "saved"), None)
+
+
+def _measure_cpu_seconds(process: psutil.Process) -> float:
+    """Return the CPU time of `process` and its descendants, running or not."""
+    total = 0.0
+    # Parents come first, so a process that is reaped meanwhile is not counted twice.
+    for member in process, *process.children(recursive=True):
+        with suppress(psutil.NoSuchProcess):
+            times = member.cpu_times()
+            total += times.user + times.system + times.children_user + times.children_system
+    return total
+
+
+def _list_forms(client: ClusterClient, campaign: str) -> Iterator[Form]:
+    for finding in client.list_findings(campaign):
+        scenario = client.get_finding(finding.id, campaign).minimized.scenario
+        yield Form(finding.id, "finding", scenario, finding.locations)
+    for summary in client.list_reports(campaign):
+        if summary.is_blocking and (form := client.get_report(summary.id).report.minimized_scenario):
+            yield Form(summary.id, summary.kind, form, summary.locations)
+
+
+@contextmanager
+def _start_campaign(
+    path: Path, directory: Path, seed: int, settings: TrialSettings
+) -> Iterator[psutil.Popen]:
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    program = [settings.executable] if settings.executable else [sys.executable, "-m", "forkhunt"]
+    duration = f"{ceil(_DURATION_FACTOR * settings.budget_s / settings.job_count)}s"
+    options = "--data-dir", directory, "--jobs", settings.job_count, "--duration", duration, "--seed", seed
+    with directory.with_name(f"{directory.name}.log").open("w") as log_file:
+        command = list(map(str, [*program, "run", path, *options]))
+        process = psutil.Popen(command, stdout=log_file, stderr=subprocess.STDOUT)
+    try:
+        yield process
+    finally:
+        if process.poll() is None:
+            process.terminate()
+        process.wait()
+
+
+def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings) -> RealTrial:
+    """Run a campaign in `directory`. Its whole CPU time counts, and that of the attribution does not."""
+    campaign_path = bug.get_campaign_path(settings.builds_directory, "affected")
+    attributions: dict[bytes, Future[Attribution]] = {}
+    listed: dict[Form, float] = {}
+    cpu_seconds, scenario_count, client = 0.0, 0, None
+    with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+        with _start_campaign(campaign_path, directory, seed, settings) as process:
+            while not any(item.done() and item.result() == "saved" for item in attributions.values()):
+                time.sleep(POLL_INTERVAL_S)
+                if process.poll() is not None:
+                    raise RuntimeError(f"forkhunt run ended before its budget; see {directory}.log")
+                if not (directory / CONFIG_NAME).exists():
+                    continue
+                forms: list[Form] = []
+                try:
+                    client = client or ClusterClient(Cluster(directory), "admin")
+                    for status in client.list_campaigns():
+                        scenario_count = status.statistics.scenario_count
+                        forms += _list_forms(client, status.id)
+                except UnavailableError:
+                    client = None  # A cluster that is starting can still change its ports.
+                if (cpu_seconds := _measure_cpu_seconds(process)) > settings.budget_s:
+                    break
+                for form in forms:
+                    listed.setdefault(form, cpu_seconds)
+                    if form.scenario not in attributions:
+                        arguments = bug, settings.builds_directory, form.scenario
+                        attributions[form.scenario] = pool.submit(attribute_form, *arguments)
+        scores = [
+            FormScore(
+                form.item_id,
+                form.item_kind,
+                listed_at,
+                attributions[form.scenario].result(),
+                any(
+                    get_short_name(item.function or "") in bug.details.functions
+                    for item in form.locations[:3]
+                ),
+            )
+            for form, listed_at in listed.items()
+        ]
+    return RealTrial(bug.name, bug.details.kind, seed, cpu_seconds, scenario_count, scores)

@@ -1,0 +1,82 @@
+"""Which scenarios count for a real bug, with scripted results in place of the three builds."""
+
+import pytest
+
+from benchmarks.score.real.attribution import attribute_scenario
+from benchmarks.score.real.bugs import find_real_bugs
+from benchmarks.score.real.reporting import format_real_table, format_real_trial
+from benchmarks.score.real.trial import FormScore, RealTrial
+from forkhunt.builder.recipes import load_recipe
+from forkhunt.model.events import DaemonEvent
+from forkhunt.model.scenario import Scenario
+from forkhunt.simulator.result import ClientFailure, RunResult
+
+SCENARIO = Scenario(version=1, protocol="daemon", seed=1000, clients=("a",), stakes=(1,))
+
+
+def create_result(*messages, sync_time_ms=10, ending="finished"):
+    failures = tuple(ClientFailure(0, "a", 50, message) for message in messages)
+    result = RunResult(ending, (), (), failures, {}, "", 0, 0, 0, frozenset(), {}, b"", ())
+    event = DaemonEvent(sync_time_ms, 0, 0, True, "sync", "/data", 1, 0)
+    return result._replace(events=(event,), rule_start_times={0: 20})
+
+
+PASS, SHIFTED_PASS = create_result(), create_result(sync_time_ms=11)
+PANIC = create_result("panic at index 7")
+
+
+@pytest.mark.parametrize(
+    ("affected", "patched", "fixed", "expected"),
+    [
+        (PANIC, PASS, PASS, "saved"),
+        (PASS._replace(divergences=("a fork",)), PASS, PASS, "saved"),
+        (PANIC, SHIFTED_PASS, PASS, "saved"),
+        (PASS, PASS, PASS, "not reproduced"),
+        # The next release fixed this bug too, but it is not the one that the patch fixes.
+        (PANIC, create_result("panic at index 8"), PASS, "other bug"),
+        (PANIC, PASS, PANIC, "fails on the fixed release"),
+        (PANIC, PASS, create_result(ending="stall"), "fails on the fixed release"),
+        (PANIC, create_result(ending="stall"), PASS, "unconfirmed"),
+        (PANIC, create_result("another error"), PASS, "unconfirmed"),
+    ],
+)
+def test_scenario_counts_only_if_the_patch_alone_removes_its_symptom(affected, patched, fixed, expected):
+    results = {"affected": affected, "patched": patched, "fixed": fixed}
+    assert attribute_scenario(lambda role, scenario: results[role], SCENARIO) == expected
+
+
+@pytest.mark.parametrize("period", [2, 3, 7, 1000])
+def test_pass_by_a_change_of_timing_does_not_count(period):
+    """Another bug occurs equally often in each build, but with other seeds."""
+
+    def run(role, scenario):
+        if scenario.seed // 2 % period == (SCENARIO.seed // 2 + (role != "affected")) % period:
+            return PANIC
+        return PASS if role == "affected" else SHIFTED_PASS
+
+    assert attribute_scenario(run, SCENARIO) == "unconfirmed"
+
+
+def test_output_lists_misses_and_separates_forks_from_failures():
+    other = FormScore("finding-1", "finding", 10, "other bug", is_located=True)
+    saved = FormScore("report-2", "violation", 20, "saved", is_located=False)
+    trials = [RealTrial("x", "fork", 1, 60, 9, [other]), RealTrial("y", "failure", 1, 25, 4, [other, saved])]
+    assert format_real_trial(trials[0]).endswith("9 scenarios; minimized items: 1 other bug")
+    assert format_real_trial(trials[1]).endswith(
+        "saved as violation report-2 at 20 core-s, function not named"
+    )
+    assert format_real_table(trials).splitlines()[2:] == [
+        "| fork | 1 | 1 | 0 | 0 | x |",
+        "| failure | 1 | 1 | 1 | 0 |  |",
+    ]
+
+
+def test_each_bug_has_a_report_a_fix_and_two_releases_of_a_bundled_daemon():
+    bugs = find_real_bugs("real")
+    assert len(bugs) >= 12
+    for bug in bugs:
+        releases = [bug.details.affected, bug.details.fixed]
+        assert list(load_recipe(bug.details.protocol, releases).clients) == releases
+        assert bug.details.url.startswith("https://")
+        assert bug.details.functions
+        assert (bug.directory / "fix.patch").read_text().startswith("--- a/")
