@@ -9,7 +9,14 @@ from typing import Any, Final, NamedTuple
 
 from forkhunt.explain.crashes import explain_crashes
 from forkhunt.explain.daemons import get_descriptions
-from forkhunt.explain.difference import Comparison, DecodedDeviation, find_difference, find_report_difference
+from forkhunt.explain.difference import (
+    Comparison,
+    DecodedDeviation,
+    find_difference,
+    find_report_difference,
+    move_difference,
+)
+from forkhunt.explain.faulty_step import FaultyStep, find_faulty_step
 from forkhunt.explain.focus import Focus, choose_focus, find_rarest_event
 from forkhunt.explain.liveness import explain_liveness
 from forkhunt.explain.node_view import format_logged_votes, format_node_view
@@ -26,15 +33,16 @@ from forkhunt.explain.wording import (
     format_minority_behavior,
     format_violation,
 )
+from forkhunt.model import abi
 from forkhunt.model.formatter import format_nodes
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.model.text import escape_line
-from forkhunt.model.violation import Violation
+from forkhunt.model.violation import FINALIZE_QUORUM, Violation
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.simulator.history import MessageHistory
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.releases import are_all_comparable
-from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.triage.detection.reports import run_report_scenario
@@ -76,35 +84,43 @@ class Explanation(NamedTuple):
 
 def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
     """Explain the scenario of `opened`, which was read from `path`."""
-    bundle, protocol, reproduction, scenario = opened
+    bundle, protocol, _, scenario = opened
     simulator, decoder = create_simulator(protocol, bundle.builds), RecordDecoder(protocol, scenario)
     execution: list[str] = []
 
     def observe_execution(run: Run, result: RunResult) -> RunResult:
-        if reproduction and (divergence := result.get_divergence(reproduction.height)):
+        if divergence := _select_divergence(opened, result):
             execution.extend(_explain_execution(run, decoder, divergence))
         return result
 
     result = simulator.run(scenario, observers=[observe_execution])
-    divergence = result.get_divergence(reproduction.height) if reproduction else None
+    divergence = _select_divergence(opened, result)
     difference, report_message = None, ""
     suspects = bundle.cause.clients if bundle.cause else bundle.report.named_clients if bundle.report else ()
     if divergence is not None:
         difference = find_difference(simulator, decoder, divergence, suspects)
-    elif report := bundle.report:
+    if report := bundle.report:
         report_result = run_report_scenario(simulator, scenario, report) if report.needs_shadows else result
         report_message = format_report_message(scenario, report_result, report)
-        difference = find_report_difference(simulator, decoder, report, report_result)
+        difference = difference or find_report_difference(simulator, decoder, report, report_result)
 
     focus = choose_focus(simulator, opened, result, divergence, difference and difference.deviation)
-    node, time_ms, heights, _ = focus
+    if faulty := focus.fault and find_faulty_step(simulator, decoder, focus.fault):
+        focus = focus._replace(time_ms=faulty.step.time_ms, faulty_step=faulty)
+        difference = difference and move_difference(simulator, decoder, difference, faulty)
+    node, time_ms, heights, *_ = focus
+    step_index = faulty.step.step_index if faulty else None
     descriptions = get_descriptions(simulator)
-    recorder = TimelineRecorder(decoder, heights, node, time_ms, descriptions)
+    recorder = TimelineRecorder(decoder, heights, node, time_ms, descriptions, step_index)
     simulator.run(scenario, on_step=recorder.record_step)
     events = [event for event in recorder.events if time_ms is None or event.time_ms <= time_ms]
+    if faulty and (faulty.output or faulty.step.has_failed):
+        events = [event for event in events if event.step_index <= faulty.step.step_index]
     node_events = [event for event in events if event.node == node]
     # The cause of a stall or a failure is in the last log lines, whether or not a pattern matches them.
-    has_wrong_output = bool(divergence or focus.fault or difference)
+    has_wrong_output = bool(divergence or difference or focus.fault) and not isinstance(
+        focus.fault, ClientFailure
+    )
     outcome = (
         format_divergence(divergence, protocol) if divergence else format_result(result, scenario, protocol)
     )
@@ -129,7 +145,9 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         # The votes say nothing about a difference in execution.
         TextSection(
             f"What node {node} saw and did:",
-            [] if execution else format_node_view(node_events, decoder, recorder.weights, heights),
+            []
+            if execution
+            else format_node_view(node_events, decoder, recorder.weights, heights, step_index),
             12,
             keeps_end=True,
         ),
@@ -141,12 +159,21 @@ def explain_bundle(opened: OpenBundle, path: Path) -> Explanation:
         )
         if has_wrong_output and recorder.event_log
         else TextSection(f"Log of node {node}:", list(recorder.log), 4, keeps_end=True),
-        _format_commands(opened, path, node, events if has_wrong_output else []),
+        _format_commands(opened, path, focus, events if has_wrong_output else []),
     ]
     sections = [section for index, section in enumerate(sections) if section.lines or index == 0]
     return Explanation(
         decoder, result, divergence, difference, sections, recorder.events, focus, report_message, suspects
     )
+
+
+def _select_divergence(opened: OpenBundle, result: RunResult) -> Divergence | None:
+    """Return the divergence of a finding, or that of a report about different values."""
+    if opened.reproduction is not None:
+        return result.get_divergence(opened.reproduction.height)
+    report = opened.bundle.report
+    is_about_values = report is not None and report.kind in ("value_difference", "self_disagreement")
+    return next(iter(result.divergences), None) if is_about_values else None
 
 
 def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[str, Any]:
@@ -195,11 +222,12 @@ def _omit_other_heights(line: str, heights: range) -> str:
 
 
 def _format_commands(
-    opened: OpenBundle, path: Path, node: int, events: Sequence[TimelineEvent]
+    opened: OpenBundle, path: Path, focus: Focus, events: Sequence[TimelineEvent]
 ) -> TextSection:
-    """The commands stop at the last of the `events` of `node`, and at its rarest logged one."""
+    """The commands stop at the faulty step or else the node's last event, and at its rarest logged event."""
+    node, faulty = focus.node, focus.faulty_step
     replay = f"forkhunt replay {shlex.quote(str(path))}{' --minimized' * opened.is_minimized}"
-    last = next((event for event in reversed(events) if event.node == node), None)
+    last = faulty.step if faulty else next((event for event in reversed(events) if event.node == node), None)
     stop_option = f" --stop-at {last.event_count}" if last else ""
     commands = {"inspect:": f"--log {node}{stop_option} --trace trace.jsonl"}
     if rarest := find_rarest_event(events, node):
@@ -233,17 +261,36 @@ def _explain_execution(run: Run, decoder: RecordDecoder, divergence: Divergence)
 def _format_fault(focus: Focus, decoder: RecordDecoder) -> TextSection:
     match fault := focus.fault:
         case Violation():
-            lines = [f"{format_violation(fault)}."]
-            rule = decoder.protocol.rule_descriptions.get(fault.rule, fault.rule)
-            if fault.context:
-                lines.append(f"Circumstances: {'; '.join(fault.context)}.")
+            rule, lines = _describe_violation(fault, focus.faulty_step, decoder)
         case Finalization():
             rule = "A node finalizes one value at each height."
             value = decoder.formatter.format_value(fault.value)
             lines = [f"It finalized {value} at height {fault.height}, where it had finalized another value."]
-        case None:
+        case _:
             return TextSection("", [])
     return TextSection(f"Node {fault.node} ({fault.client}) broke this rule: {rule}", lines)
+
+
+def _describe_violation(
+    violation: Violation, faulty: FaultyStep | None, decoder: RecordDecoder
+) -> tuple[str, list[str]]:
+    """Return the text of the rule that the faulty step broke, and the lines about that step."""
+    rule, lines = violation.rule, [f"{format_violation(violation)}."]
+    if violation.context:
+        lines.append(f"Circumstances: {'; '.join(violation.context)}.")
+    if faulty is not None and faulty.output is not None:
+        step = faulty.step
+        action = f"At {step.time_ms} ms it {decoder.format_record(step.node, faulty.output)}"
+        if faulty.replaces_vote:
+            rule = FINALIZE_QUORUM if faulty.output[0] == abi.FINALIZE else rule
+            lines = [f"{action}. That has a quorum only with a vote of its own, which it never cast."]
+        elif faulty.is_lost:
+            resend = f" It sends that at {faulty.resend_time_ms} ms, after its restart."
+            action = f"At {step.time_ms} ms it {decoder.format_ending(step)}."
+            lines.insert(0, action + resend * (faulty.resend_time_ms is not None))
+        elif step.step_index != violation.step_index:
+            lines.insert(0, f"{action}. Its step at {violation.time_ms} ms shows that this broke the rule.")
+    return decoder.protocol.rule_descriptions.get(rule, rule), lines
 
 
 def _format_heading(opened: OpenBundle, report_message: str) -> TextSection:

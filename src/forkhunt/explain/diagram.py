@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 from forkhunt.explain.analysis import Explanation
+from forkhunt.explain.faulty_step import FaultyStep
 from forkhunt.explain.timeline import TimelineEvent
 from forkhunt.model import abi
 from forkhunt.model.scenario import Nodes
@@ -40,6 +41,17 @@ class DiagramRow:
     nodes: set[int] = field(default_factory=set)
     expected: Counter[int] = field(default_factory=Counter)
     received: Counter[int] = field(default_factory=Counter)
+
+
+def is_faulty_event(faulty: FaultyStep | None, event: TimelineEvent) -> bool:
+    """Test whether `event` is the faulty output, or else the crash or failure that took its place."""
+    if faulty is None or (event.node, event.step_index) != (faulty.step.node, faulty.step.step_index):
+        return False
+    if faulty.output is None:
+        return event.kind == "fail"
+    if faulty.is_lost:
+        return event.kind == "crash"
+    return event.kind in ("send", "log", "finalize") and event.payload == faulty.output[2]
 
 
 def create_lanes(explanation: Explanation) -> list[Lane]:
@@ -84,6 +96,8 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Diagram
     identities, network = explanation.decoder.identities, explanation.decoder.formatter.scenario.network
     max_latency_ms = network.latency_ms + network.jitter_ms + network.batch_ms
     lane_indexes = {node: index for index, lane in enumerate(lanes) for node in lane.nodes}
+    faulty = explanation.focus.faulty_step
+    faulty_step_index = faulty and faulty.step.step_index
     rows: list[DiagramRow] = []
     latest_rows: dict[Hashable, DiagramRow] = {}
     # By (sender, payload): the time and the row of the first send.
@@ -91,8 +105,13 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Diagram
     addressed: set[tuple[int, bytes, int]] = set()
     delivered: dict[int, set[tuple[int, bytes]]] = {node: set() for node in lane_indexes}
 
+    def is_faulty(event: TimelineEvent) -> bool:
+        return is_faulty_event(faulty, event) or (
+            event.kind == "timer" and event.step_index == faulty_step_index
+        )
+
     def join_row(event: TimelineEvent, node: int, *, is_late: bool = False) -> DiagramRow:
-        key = lane_indexes[node], event.kind, event.text, event.is_injected
+        key = lane_indexes[node], event.kind, event.text, event.is_injected, is_faulty(event)
         row = latest_rows.get(key)
         if row is None or event.time_ms - row.event.time_ms > max_latency_ms:
             rows.append(row := DiagramRow(event, lane_indexes[node], is_late))
@@ -118,7 +137,7 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Diagram
             else:
                 row = join_row(event, event.peer, is_late=is_sent)
             row.received[lane_indexes[event.node]] += 1
-        elif event.kind in ("submit", "log", "finalize", "crash", "restart"):
+        elif event.kind in ("submit", "log", "finalize", "crash", "fail", "restart") or is_faulty(event):
             join_row(event, event.node)
             if event.kind == "restart":
                 delivered[event.node].clear()
@@ -127,11 +146,6 @@ def create_rows(explanation: Explanation, lanes: Sequence[Lane]) -> list[Diagram
         # A fork is between honest nodes, so a Byzantine node counts only for a value that no other has.
         ranked = sorted(enumerate(rows), key=lambda item: (lanes[item[1].lane].is_byzantine, item[0]))
         decisions = {row.event.text: index for index, row in reversed(ranked) if row.event.kind == "finalize"}
-        focus = explanation.focus
-        faults = (
-            index
-            for index, row in enumerate(rows)
-            if (row.event.node, row.event.time_ms) == (focus.node, focus.time_ms)
-        )
+        faults = (index for index, row in enumerate(rows) if row.event.step_index == faulty_step_index)
         del rows[max([*(decisions.values() or [len(rows)]), *faults]) + 1 :]
     return rows

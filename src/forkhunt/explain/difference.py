@@ -5,6 +5,7 @@ from itertools import chain
 from operator import attrgetter
 from typing import NamedTuple
 
+from forkhunt.explain.faulty_step import FaultyStep
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.model import abi
 from forkhunt.model.behavior import Behavior, Deviation
@@ -47,6 +48,24 @@ def find_difference(
     scenario = truncate_scenario(decoder.formatter.scenario, divergence.height)
     deviation = find_causal_deviation(simulator, scenario, divergence, suspects)
     return compare_builds(simulator, decoder, scenario, deviation) if deviation else None
+
+
+def move_difference(
+    simulator: Simulator, decoder: RecordDecoder, difference: DecodedDeviation, faulty: FaultyStep
+) -> DecodedDeviation | None:
+    """Return the comparison of the builds in the faulty step, or None if they do not differ in it."""
+    deviation, step = difference.deviation, faulty.step
+    if faulty.output is None:
+        return difference
+    scenario, payload = decoder.formatter.scenario, faulty.output[2]
+    if (deviation.node, deviation.payload) != (step.node, payload):
+        deviations = run_with_shadows(simulator, scenario, {step.node}).deviations
+        if (found := next((other for other in deviations if other.payload == payload), None)) is None:
+            return None
+        deviation = found
+    elif deviation.time_ms == step.time_ms:
+        return difference
+    return compare_builds(simulator, decoder, scenario, deviation._replace(time_ms=step.time_ms))
 
 
 def find_report_difference(
@@ -154,6 +173,10 @@ def compare_builds(
         or "sends and finalizes nothing"
         for client, outputs in _get_outputs(steps[index]).items()
     }
+    if steps[index].has_crashed:
+        reactions = {
+            client: f"{reaction} (the node crashes in this step)" for client, reaction in reactions.items()
+        }
     if deviation.behavior.kind == "different_value":
         for client, outputs in _get_outputs(steps[index]).items():
             if client in finalizations and finalizations[client][0] not in outputs:
@@ -164,7 +187,8 @@ def compare_builds(
 
 
 def _get_outputs(step: TraceStep) -> dict[str, list[AbiRecord]]:
-    return {step.client: step.outputs, **step.shadow_outputs}
+    # A crash cuts the node's outputs, but not those of its shadows.
+    return {step.client: [*step.outputs, *step.lost_outputs], **step.shadow_outputs}
 
 
 def _compare_states(
@@ -174,7 +198,6 @@ def _compare_states(
     first = None
     is_omission = deviation.client in deviation.other_clients
     other_clients = deviation.clients if is_omission else deviation.other_clients
-    # A crash cuts the node's outputs, but not those of its shadows.
     for step in (step for step in steps if not step.has_crashed):
         for client, outputs in _get_outputs(step).items():
             for record in outputs:

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from forkhunt.explain.faulty_step import Evidence, FaultyStep
 from forkhunt.explain.timeline import TimelineEvent
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
@@ -20,12 +21,16 @@ from forkhunt.triage.replay.opened_bundle import OpenBundle
 
 
 class Focus(NamedTuple):
-    """The evidence is what `node` saw and did at `heights`, up to `time_ms`. `fault` is what it did wrong."""
+    """An explanation shows what `node` saw and did at `heights`, up to `time_ms`.
+
+    `fault` is what the node did wrong, and `faulty_step` where it did so.
+    """
 
     node: int
     time_ms: int | None
     heights: range
-    fault: Violation | Finalization | None = None
+    fault: Evidence | None = None
+    faulty_step: FaultyStep | None = None
 
 
 def choose_focus(
@@ -47,7 +52,7 @@ def choose_focus(
         return Focus(violation.node, violation.time_ms, heights, violation)
     if deviation is not None:
         heights = range(deviation.height, max(deviation.height, last_height) + 1)
-        return Focus(deviation.node, deviation.time_ms, heights)
+        return Focus(deviation.node, deviation.time_ms, heights, deviation)
     for second in result.contradictions:
         if kind == "self_contradiction" or second.height <= last_height:
             reports = _list_finalizations(simulator, opened, second.node)
@@ -67,7 +72,7 @@ def choose_focus(
         named = (failure for failure in result.failures if report and failure.client == report.client)
         failure = next(named, result.failures[0])
         height = _find_working_height(simulator, opened, failure.node, None)
-        return Focus(failure.node, failure.time_ms, range(height, height + 1))
+        return Focus(failure.node, failure.time_ms, range(height, height + 1), failure)
     return _choose_slowest_node(opened, result)
 
 

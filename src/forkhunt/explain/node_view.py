@@ -68,7 +68,11 @@ class _Tallies:
 
 
 def format_node_view(
-    events: Iterable[TimelineEvent], decoder: RecordDecoder, weights: Sequence[int], heights: range
+    events: Iterable[TimelineEvent],
+    decoder: RecordDecoder,
+    weights: Sequence[int],
+    heights: range,
+    faulty_step_index: int | None = None,
 ) -> list[str]:
     """Return a line for each action in one node's `events`, and for each message received between two."""
     lines: list[_Line] = []
@@ -80,9 +84,13 @@ def format_node_view(
     pending_timer = None
     for event in events:
         identity = event.kind, event.peer, event.payload
-        if event.kind == "timer":
+        # The faulty step has lines of its own, even if it only repeats messages.
+        is_faulty = event.step_index == faulty_step_index
+        if is_faulty and lines and lines[-1].event.step_index != faulty_step_index:
+            open_lines.clear()
+        if event.kind == "timer" and not is_faulty:
             pending_timer = event
-        elif event.kind in ("receive", "send") and identity in first_lines:
+        elif event.kind in ("receive", "send") and identity in first_lines and not is_faulty:
             first_lines[identity].peers += [event.peer] * (event.kind == "receive")
         else:
             key = event.kind, event.text, event.is_injected

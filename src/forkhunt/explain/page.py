@@ -10,14 +10,12 @@ from typing import Final
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from forkhunt.explain.analysis import Explanation
-from forkhunt.explain.diagram import DiagramRow, Lane, create_lanes, create_rows
-from forkhunt.explain.timeline import TimelineEvent
+from forkhunt.explain.diagram import DiagramRow, Lane, create_lanes, create_rows, is_faulty_event
 from forkhunt.model import abi
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.formatter import format_nodes
 from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.model.text import escape_line
-from forkhunt.model.violation import FINALIZE_QUORUM, Violation
-from forkhunt.simulator.oracle import Finalization
 
 _MAX_ROW_COUNT: Final = 400
 _MAX_SECTION_LINES: Final = 400
@@ -29,7 +27,7 @@ _LEGEND: Final = (
     ("loss", "not received in time"),
     ("key late", "held or resent"),
     ("key forged", "forged"),
-    ("key marked", "the faulty output"),
+    ("key marked", "the fault"),
 )
 
 
@@ -129,47 +127,12 @@ def _list_lane_colors(explanation: Explanation, lanes: Sequence[Lane]) -> list[t
 
 
 def _find_marked_row(explanation: Explanation, rows: Sequence[DiagramRow]) -> int | None:
-    """Return the index of the row with the output that other builds would not produce, or a rule forbids."""
-    fault, difference = explanation.focus.fault, explanation.difference
-    outputs = [
-        (index, row) for index, row in enumerate(rows) if row.event.kind in ("send", "log", "finalize")
-    ]
-    if difference is not None and difference.output is not None:
-        deviation = difference.deviation
-        # The suspect can have run only as a shadow, whose outputs have no row.
-        if explanation.suspects and deviation.client not in explanation.suspects:
-            return None
-        expected = deviation.node, deviation.time_ms, deviation.payload
-        matches = (
-            index
-            for index, row in outputs
-            if (row.event.node, row.event.time_ms, row.event.payload) == expected
-        )
-    elif fault is not None:
-        matches = (index for index, row in outputs if _is_faulty_output(explanation, fault, row.event))
-    else:
+    """Return the index of the row with the fault."""
+    fault, faulty = explanation.focus.fault, explanation.focus.faulty_step
+    # The suspect can have run only as a shadow, whose outputs have no row.
+    if isinstance(fault, Deviation) and explanation.suspects and fault.client not in explanation.suspects:
         return None
-    return next(matches, None)
-
-
-def _is_faulty_output(
-    explanation: Explanation, fault: Violation | Finalization, event: TimelineEvent
-) -> bool:
-    """Legal votes for the same value can precede the faulty output within one millisecond."""
-    focus, decoder = explanation.focus, explanation.decoder
-    if (event.node, event.time_ms) != (focus.node, focus.time_ms or 0) or fault.value not in event.payload:
-        return False
-    if isinstance(fault, Finalization) or fault.rule == FINALIZE_QUORUM:
-        return event.kind == "finalize"
-    if not fault.vote_type:
-        return True
-    is_vote = event.kind != "finalize" and decoder.is_vote(event.payload)
-    position = fault.height, fault.round
-    return (
-        is_vote
-        and fault.vote_type in event.text
-        and decoder.get_position(abi.SEND, event.payload) == position
-    )
+    return next((index for index, row in enumerate(rows) if is_faulty_event(faulty, row.event)), None)
 
 
 def _add_row(parent: Element, row: DiagramRow, lanes: Sequence[Lane], highlights: dict[str, bool]) -> None:

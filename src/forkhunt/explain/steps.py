@@ -5,7 +5,6 @@ from typing import Any, Final
 
 from forkhunt.explain.crashes import format_discards, format_operations
 from forkhunt.model import abi
-from forkhunt.model.behavior import Deviation
 from forkhunt.model.events import EVENT_HEADER
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
@@ -110,7 +109,19 @@ class RecordDecoder:
             for record in (*step.inputs, *outputs)
             if record[0] != abi.FILE
         )
-        return [f"At {step.time_ms} ms, node {step.node} ({step.client}):", *dict.fromkeys(lines)]
+        ending = [f"  {self.format_ending(step)}"] if step.has_crashed or step.has_failed else []
+        return [f"At {step.time_ms} ms, node {step.node} ({step.client}):", *dict.fromkeys(lines), *ending]
+
+    def format_ending(self, step: TraceStep) -> str:
+        """Describe the crash or failure that ends `step`, and the votes and decisions that it cut off."""
+        if step.has_failed:
+            return "fails"
+        lost_outputs = dict.fromkeys(
+            self.format_record(step.node, record)
+            for record in step.lost_outputs
+            if record[0] == abi.FINALIZE or (record[0] == abi.SEND and self.is_vote(record[2]))
+        )
+        return f"crashes before it {' and '.join(lost_outputs)}" if lost_outputs else "crashes"
 
     def convert_step(self, step: TraceStep) -> dict[str, Any]:
         """Return the JSON object for `step`."""
@@ -121,6 +132,7 @@ class RecordDecoder:
                 for record in step.inputs
             ],
             "outputs": [self._convert_record(step.node, record) for record in step.outputs],
+            "lost_outputs": [self._convert_record(step.node, record) for record in step.lost_outputs],
             "log": step.log.decode(errors="replace"),
         }
         del fields["shadow_outputs"], fields["forged_inputs"], fields["start"]
@@ -145,11 +157,6 @@ class RecordDecoder:
         if text := self.format_content(node, record):
             fields["text"] = text
         return fields | {"payload": payload.hex()}
-
-
-def get_deviating_record(deviation: Deviation) -> AbiRecord:
-    """Return the output of `deviation`, without its receiver."""
-    return abi.FINALIZE if deviation.behavior.is_finalization else abi.SEND, 0, deviation.payload
 
 
 def _format_position(height: int, round_number: int) -> str:

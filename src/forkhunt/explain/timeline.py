@@ -20,7 +20,7 @@ _MAX_LOG_LINES: Final = 200
 # These lines also give a logged vote, which has their position.
 _VOTE_EVENT: Final = re.compile(r"(prevote|precommit|leader|vote\d)\b")
 
-EventKind = Literal["receive", "send", "timer", "submit", "log", "finalize", "crash", "restart"]
+EventKind = Literal["receive", "send", "timer", "submit", "log", "finalize", "crash", "fail", "restart"]
 
 
 class TimelineEvent(NamedTuple):
@@ -38,6 +38,7 @@ class TimelineEvent(NamedTuple):
     peer: int = -1
     payload: bytes = b""
     is_injected: bool = False
+    step_index: int = 0
 
     @property
     def name(self) -> str:
@@ -60,7 +61,9 @@ class TimelineRecorder:
         focus_node: int,
         end_time_ms: int | None = None,
         descriptions: Mapping[str, Description] | None = None,
+        faulty_step_index: int | None = None,
     ) -> None:
+        self._faulty_step_index = faulty_step_index
         self._descriptions = descriptions or {}
         self._end_time_ms = inf if end_time_ms is None else end_time_ms
         self.decoder, self.heights, self.focus_node = decoder, heights, focus_node
@@ -74,7 +77,9 @@ class TimelineRecorder:
         """Append the events of `step`."""
         node, decoder = step.node, self.decoder
         is_restart = node in self._finalized_heights
-        is_working = self._finalized_heights.setdefault(node, 0) + 1 in self.heights
+        # The faulty step is shown whole, whatever the heights of its records are.
+        is_faulty = step.step_index == self._faulty_step_index
+        is_working = self._finalized_heights.setdefault(node, 0) + 1 in self.heights or is_faulty
         if node == self.focus_node and is_working and step.time_ms <= self._end_time_ms:
             self.log += format_log_lines(step)
             if description := self._descriptions.get(step.client):
@@ -84,9 +89,8 @@ class TimelineRecorder:
         def add_event(
             kind: EventKind, text: str, peer: int = -1, payload: bytes = b"", is_injected: bool = False
         ) -> None:
-            self.events.append(
-                TimelineEvent(step.time_ms, step.event_count, node, kind, text, peer, payload, is_injected)
-            )
+            fields = node, kind, text, peer, payload, is_injected
+            self.events.append(TimelineEvent(step.time_ms, step.event_count, *fields, step.step_index))
 
         for record in (*step.inputs, *step.outputs):
             kind, argument, payload = record
@@ -103,13 +107,13 @@ class TimelineRecorder:
                     continue
                 is_injected = record in step.forged_inputs
                 is_catching_up = not decoder.is_vote(payload) and height < self.heights.stop
-                if height in self.heights or is_injected or is_catching_up:
+                if height in self.heights or is_injected or is_catching_up or is_faulty:
                     text = decoder.format_content(node, record)
                     add_event("send" if kind == abi.SEND else "receive", text, argument, payload, is_injected)
             elif kind == abi.FINALIZE:
                 report = decode_finalization(node, step.client, payload)
                 self._finalized_heights[node] = max(report.height, self._finalized_heights[node])
-                if report.height in self.heights:
+                if report.height in self.heights or is_faulty:
                     add_event("finalize", decoder.format_record(node, record), -1, payload)
                 if node == self.focus_node and report.height < self.heights[-1]:
                     self.weights = report.weights or self.weights
@@ -119,5 +123,5 @@ class TimelineRecorder:
                 add_event("timer", decoder.format_record(node, record))
             elif is_working and kind == abi.START and is_restart:
                 add_event("restart", f"restarts as {step.client}")
-        if step.has_crashed and is_working:
-            add_event("crash", "crashes")
+        if (step.has_crashed or step.has_failed) and is_working:
+            add_event("fail" if step.has_failed else "crash", decoder.format_ending(step))

@@ -45,6 +45,8 @@ class Violation(Struct, frozen=True):
     weights: tuple[int, ...] = ()
     # The type of the faulty vote, if the output is a vote.
     vote_type: str = ""
+    # An output of this step has a quorum only with a vote that the node never sent, so that vote was assumed.
+    needs_unsent_vote: bool = False
 
     def get_key(self) -> tuple[str, str]:
         """Return the part that most hits of one bug share."""

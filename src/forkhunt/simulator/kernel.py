@@ -105,6 +105,7 @@ def call_client(state: KernelState, node_index: int, length: int, skew_ms: int) 
     if not has_valid_outbox(state, node_index):
         node.outbox_length = 0
     elif result >= 0:
+        node.complete_outbox_length = node.outbox_length
         return True
     fail_node(state, node_index, STEP_FAILURE if result < 0 else MALFORMED_OUTPUT)
     return False

@@ -74,6 +74,8 @@ class Node:
     step_address: int
     outbox_address: int
     outbox_length: int
+    # With the records that a crash cut off.
+    complete_outbox_length: int
     client: int
     is_honest: int
     keeps_disk: int

@@ -28,7 +28,8 @@ class NodeStart(NamedTuple):
 class TraceStep(NamedTuple):
     """One call of a client.
 
-    `outputs` ends where a crash cut the batch. `event_count` is the run's total after this step.
+    `outputs` ends where a crash cut the batch, and `lost_outputs` is the rest.
+    `event_count` is the run's total after this step.
     `shadow_outputs` has, by client name, what each running shadow of the node made of the same inputs.
     `forged_inputs` are the messages that a rule has injected to the node, even if a client also sent them.
     """
@@ -40,7 +41,9 @@ class TraceStep(NamedTuple):
     client: str
     inputs: list[AbiRecord]
     outputs: list[AbiRecord]
+    lost_outputs: list[AbiRecord]
     has_crashed: bool
+    has_failed: bool
     log: bytes
     shadow_outputs: dict[str, list[AbiRecord]]
     forged_inputs: list[AbiRecord]
@@ -56,6 +59,7 @@ def read_step(run: Run) -> TraceStep | None:
         return None
     row = memory.nodes[node]
     inputs = abi.decode_records(memory.scratch[8 : 8 + memory["inbox_length"]].tobytes())
+    outputs, has_crashed = _read_outbox(row), bool(row["status"] == state.DOWN)
     return TraceStep(
         step_index=memory["step_count"] - 1,
         event_count=memory["event_count"],
@@ -63,8 +67,10 @@ def read_step(run: Run) -> TraceStep | None:
         node=node,
         client=run.client_names[row["client"]],
         inputs=inputs,
-        outputs=_read_outbox(row),
-        has_crashed=bool(row["status"] == state.DOWN),
+        outputs=outputs,
+        lost_outputs=_read_outbox(row, "complete_outbox_length")[len(outputs) :] if has_crashed else [],
+        has_crashed=has_crashed,
+        has_failed=bool(row["status"] == state.FAILED),
         log=run.instances[node].read_log(),
         shadow_outputs={
             run.client_names[shadow["client"]]: _read_outbox(shadow)
@@ -87,5 +93,5 @@ def _read_start(run: Run, node: int) -> NodeStart:
     return NodeStart(files, run.last_crashes.get(node), daemon, int(row["identity"]), run.genesis)
 
 
-def _read_outbox(row: np.void) -> list[AbiRecord]:
-    return abi.decode_records(ctypes.string_at(int(row["outbox_address"]), int(row["outbox_length"])))
+def _read_outbox(row: np.void, length_field: str = "outbox_length") -> list[AbiRecord]:
+    return abi.decode_records(ctypes.string_at(int(row["outbox_address"]), int(row[length_field])))

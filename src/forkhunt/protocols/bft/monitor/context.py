@@ -51,6 +51,14 @@ class FailedCheck(NamedTuple):
         locks = (vote for vote in self.cast_votes if vote.type == "precommit" and vote.block_id)
         return sorted((vote for vote in locks if vote.round < self.vote.round), key=attrgetter("round"))
 
+    def find_unsent_vote(self) -> CastVote | None:
+        """Return a vote that the monitor inferred in the last step, unless that step output `vote`."""
+        step_index = self.steps[-1].step_index
+        if self.rule == FINALIZE_QUORUM or (self.vote.message and self.vote.step_index == step_index):
+            return None
+        unsent_votes = (vote for vote in self.cast_votes if vote.step_index == step_index)
+        return next((vote for vote in unsent_votes if vote.message not in self.steps[-1].sent), None)
+
     def get_reference_step(self) -> int:
         """Return the index of the step from which the node had to remember something."""
         if self.other_vote is not None:
@@ -71,6 +79,13 @@ def describe_violation(
     elif reader is None and check.rule == "lock" and not has_restarted:
         context.append(_classify_lock_history(check))
     clients = {logged.client for logged in check.steps if logged.step_index >= check.height_step}
+    detail, unsent_vote = _format_detail(protocol, check, format_value), check.find_unsent_vote()
+    if unsent_vote is not None:
+        detail += (
+            f"; this assumes a {unsent_vote.type} for {format_value(unsent_vote)} "
+            f"in round {unsent_vote.round}, which the node never sent, "
+            "but without which an output of that step has no quorum"
+        )
     return Violation(
         node=step.node,
         client=step.client,
@@ -82,11 +97,12 @@ def describe_violation(
         value=vote.block_id or b"",
         variant=conditions.select_variant(context),
         context=tuple(context),
-        detail=_format_detail(protocol, check, format_value),
+        detail=detail,
         other_suspects=tuple(sorted(clients - {step.client})),
         violating_nodes=check.violating_nodes,
         weights=tuple(map(int, check.weights)),
         vote_type="" if check.rule == FINALIZE_QUORUM else vote.type,
+        needs_unsent_vote=unsent_vote is not None,
     )
 
 
