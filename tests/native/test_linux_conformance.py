@@ -56,7 +56,7 @@ def test_absolute_deadline_follows_a_jump_of_the_wall_clock(start_probe, glibc_b
 
 
 def test_write_protected_memory_counts_until_it_is_discarded(start_probe, musl_build):
-    assert start_probe("protect_memory", musl_build).failure == sandbox.OUT_OF_MEMORY_MESSAGE
+    assert start_probe("protect_memory", musl_build).failure == "out of memory: the limit is 2147483648 bytes"
     assert start_probe("protect_memory release", musl_build).read_lines() == ["done"]
 
 
@@ -85,13 +85,14 @@ def test_python_without_names_for_seals_loads_a_sealed_build(musl_build, monkeyp
 
 def test_second_seccomp_listener_is_named(start_probe, monkeypatch):
     # The process installs a listener twice, and the kernel answers as it does for an inherited one.
-    calls = list(confinement.SETUP_CALLS)
+    setup_calls, setup_data = confinement.encode_setup(2 << 30)
+    calls = list(setup_calls)
     index = [call[0] for call in calls].index("seccomp")
-    allow_all = confinement.SETUP_DATA + (0x7FFF0000 << 32 | 6).to_bytes(8, "little")
-    address = sandbox.stub.SHARED_ADDRESS + sandbox.stub.SETUP_DATA_OFFSET + len(confinement.SETUP_DATA)
+    allow_all = setup_data + (0x7FFF0000 << 32 | 6).to_bytes(8, "little")
+    address = sandbox.stub.SHARED_ADDRESS + sandbox.stub.SETUP_DATA_OFFSET + len(setup_data)
     calls.insert(index, ("seccomp", 1, 8, address + 8))
-    monkeypatch.setattr(sandbox, "SETUP_DATA", allow_all + (address << 64 | 1).to_bytes(16, "little"))
-    monkeypatch.setattr(sandbox, "SETUP_CALLS", calls)
+    data = allow_all + (address << 64 | 1).to_bytes(16, "little")
+    monkeypatch.setattr(sandbox, "encode_setup", lambda _: (calls, data))
     with pytest.raises(SandboxError, match="EBUSY; forkhunt already runs under a seccomp listener"):
         start_probe("idle")
 

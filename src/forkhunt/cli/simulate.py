@@ -2,17 +2,23 @@
 
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from forkhunt.cli.output import JsonOption
+from forkhunt.cli.output import EXIT_BAD_INPUT, JsonOption
 from forkhunt.cli.tracing import ExportOption, LogOption, TraceOption, Tracer
 from forkhunt.explain.outcome import convert_result, format_result
 from forkhunt.files.bundle import write_bundle
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.runtimes.interface import StepError
+
+if TYPE_CHECKING:
+    from forkhunt.simulator.result import RunResult
+    from forkhunt.simulator.simulator import Simulator
 
 
 def run_simulate(
@@ -40,21 +46,48 @@ def run_simulate(
     with ExitStack() as stack:
         result = simulator.run(scenario, on_step=tracer.create_callback(stack, protocol, scenario))
     lines = format_result(result, scenario, protocol)
-    if result.divergences and protocol.has_connections:
+    outcome = convert_result(result) | {"bundle": None}
+    try:
+        try:
+            outcome["bundle"] = _triage_run(simulator, scenario, result, bundle_path, lines)
+        except StepError as error:
+            # Triage also runs the builds that the scenario does not name.
+            names = {*scenario.clients, *(rule.client for rule in scenario.rules if isinstance(rule, Crash))}
+            if builds.keys() <= names:
+                raise
+            lines.append(f"Triage used only the scenario's builds, after this error: {error}")
+            simulator = create_simulator(protocol, {name: builds[name] for name in builds if name in names})
+            outcome["bundle"] = _triage_run(simulator, scenario, result, bundle_path, lines)
+    except StepError as error:
+        lines.append(f"Triage stopped at this error: {error}")
+        outcome["triage_error"] = str(error)
+    tracer.print_outcome(outcome, lines)
+    if bundle_path is not None and "triage_error" in outcome:
+        raise typer.Exit(EXIT_BAD_INPUT)
+
+
+def _triage_run(
+    simulator: "Simulator",
+    scenario: Scenario,
+    result: "RunResult",
+    bundle_path: Path | None,
+    lines: list[str],
+) -> Path | None:
+    """Add what further runs show about `result` to `lines`. Return `bundle_path` if it now has a bundle."""
+    if result.divergences and simulator.protocol.has_connections:
         from forkhunt.explain.wording import format_self_disagreement
         from forkhunt.simulator.result import Hit
         from forkhunt.triage.detection.self_disagreement import find_self_disagreement
 
         if evidence := find_self_disagreement(simulator, Hit(scenario, result, result.divergences[0])):
             lines[0] = f"Self-disagreement: {format_self_disagreement(evidence)}. This run has:"
-    written_path = None
-    if bundle_path is not None:
-        from forkhunt.engine.bundles import create_bundle
+    if bundle_path is None:
+        return None
+    from forkhunt.engine.bundles import create_bundle
 
-        if bundle := create_bundle(simulator, scenario, result):
-            write_bundle(bundle_path, bundle)
-            written_path = bundle_path
-        lines.append(
-            f"Wrote {bundle_path}." if bundle else f"Nothing to report, so {bundle_path} was not written."
-        )
-    tracer.print_outcome(convert_result(result) | {"bundle": written_path}, lines)
+    if (bundle := create_bundle(simulator, scenario, result)) is None:
+        lines.append(f"Nothing to report, so {bundle_path} was not written.")
+        return None
+    write_bundle(bundle_path, bundle)
+    lines.append(f"Wrote {bundle_path}.")
+    return bundle_path

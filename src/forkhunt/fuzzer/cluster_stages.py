@@ -45,6 +45,7 @@ class ClusterStage(ABC):
     def run_iteration(self) -> None:
         """Run one scenario."""
         unit, scenario = self._unit, self._retry or self.draw_scenario()
+        scenario = unit.simulator.protocol.adapt_scenario(self._random, scenario)
         charge_work(_GENERATION_WORK + _RULE_GENERATION_WORK * len(scenario.rules))
         # Shadows change the trace digest, so the unit's audit sample has none.
         has_shadows = (

@@ -1,18 +1,18 @@
 """Counts the runs of one work unit, and what they cost."""
 
 from collections import Counter
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 
 from msgspec import structs
 
 from forkhunt.fuzzer.cpu_meter import CpuMeter
 from forkhunt.model.finding import Cause
-from forkhunt.model.scenario import Scenario, get_action
+from forkhunt.model.scenario import Rule, Scenario, Submit, get_action
 from forkhunt.model.upgrades import format_upgrade, list_fired_upgrades
 from forkhunt.model.work import Statistics
 from forkhunt.observers.daemon_states import count_states, list_event_names
 from forkhunt.observers.symptoms import list_symptoms
-from forkhunt.runtimes.work_clock import read_work
+from forkhunt.runtimes.work_clock import read_startup_work, read_work
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 
@@ -22,6 +22,7 @@ class RunCounter:
 
     def __init__(self, simulator: Simulator) -> None:
         self.simulator, self._start_work = simulator, read_work()
+        self._startup_work = read_startup_work()
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
@@ -29,6 +30,7 @@ class RunCounter:
         self.cpu_meter = CpuMeter()
         self._node_counts: Counter[int] = Counter()
         self._fired_counts: Counter[str] = Counter()
+        self._unfired_counts: Counter[str] = Counter()
         self._compared_counts: Counter[str] = Counter()
         self._state_counts: Counter[str] = Counter()
         self.upgrade_counts: Counter[str] = Counter()
@@ -36,6 +38,14 @@ class RunCounter:
     def compute_cost(self) -> int:
         """Return all work since construction, experiments included."""
         return read_work() - self._start_work
+
+    def compute_startup_cost(self) -> int:
+        """Return the part of `compute_cost` that the start-up of nodes took."""
+        return read_startup_work() - self._startup_work
+
+    def add_unfired_rules(self, rules: Iterable[Rule]) -> None:
+        """Count the faults among `rules`, which were generated and have had no effect."""
+        self._unfired_counts.update(get_action(rule) for rule in rules if not isinstance(rule, Submit))
 
     def add_run(
         self, scenario: Scenario, result: RunResult, *, is_unique: bool, is_small: bool = False
@@ -78,6 +88,11 @@ class RunCounter:
         counts["height_count"] += max(result.finalized_heights.values(), default=0)
         self._node_counts[len(scenario.clients)] += 1
         self._fired_counts.update([get_action(scenario.rules[index]) for index in sorted(result.fired_rules)])
+        self.add_unfired_rules(
+            rule for index, rule in enumerate(scenario.rules) if index not in result.fired_rules
+        )
+        faults = {index for index, rule in enumerate(scenario.rules) if not isinstance(rule, Submit)}
+        counts["unfired_scenario_count"] += bool(faults) and faults.isdisjoint(result.fired_rules)
         if self.simulator.protocol.has_connections:
             self._state_counts.update(count_states(result.events, list_event_names(self.simulator)))
         self._compared_counts.update(result.compared_counts)
@@ -91,6 +106,7 @@ class RunCounter:
         statistics = Statistics(
             node_count_histogram=dict(sorted(self._node_counts.items())),
             fired_counts=dict(sorted(self._fired_counts.items())),
+            unfired_counts=dict(sorted(self._unfired_counts.items())),
             compared_counts=dict(self._compared_counts),
             state_counts=dict(self._state_counts),
             build_work=self.build_work,

@@ -6,6 +6,7 @@ from contextlib import nullcontext
 from typing import Final, NamedTuple
 
 from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.run_costs import compute_overrun_limit
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.work import ExploreRequest
 from forkhunt.runtimes.work_clock import WorkBudget
@@ -75,5 +76,6 @@ class StageScheduler:
             counter.counts["scenario_count"]
             >= (math.inf if request.scenario_limit is None else request.scenario_limit)
             or len(counter.new_hits) >= request.candidate_limit
-            or self._budget.spent >= request.event_budget + tuning.MAX_OVERRUN_WORK
+            or self._budget.spent
+            >= request.event_budget + compute_overrun_limit(counter.simulator, request.options)
         )

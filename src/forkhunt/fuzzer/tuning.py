@@ -20,6 +20,9 @@ MIN_ITERATION_COUNT: Final = 30
 # These keep a campaign on slow or looping builds within two minutes of its duration.
 MAX_OVERRUN_WORK: Final = 15 * WORK_PER_SECOND
 MAX_RUN_WORK: Final = 8 * WORK_PER_SECOND
+# For costly daemons, those limits rise to these multiples of a run without faults. A stall lasts several.
+MIN_OVERRUN_RUN_COUNT: Final = 2
+RUN_WORK_FACTOR: Final = 8
 # Deep stages start after this share of a unit, so that an unknown shallow bug gives a short candidate first.
 CHEAP_HIT_SHARE: Final = 0.3
 # A height of 5 nodes has a tenth of the messages of one of 16.

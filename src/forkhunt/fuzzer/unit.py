@@ -4,18 +4,20 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.run_costs import compute_run_limit
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.dictionary import DictionaryRandom
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.limits import MAX_TESTED_SKEW_MS
+from forkhunt.model.scenario import Rule, Scenario, Skew, Submit
 from forkhunt.model.upgrades import format_upgrade
 from forkhunt.model.work import AuditSample, ExploreRequest, FeedbackSources, SearchOptions
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.descriptions import get_description
+from forkhunt.runtimes.interface import ClockSkewError
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
@@ -70,11 +72,28 @@ class SearchUnit:
     def run_scenario(
         self, scenario: Scenario, *, has_shadows: bool = False, collects_features: bool = False
     ) -> Trial:
-        """Run `scenario`, or the prefix of it that `MAX_RUN_WORK` allows or that has all its divergences.
+        """Run `scenario`, or the prefix of it that its work limit allows or that has all its divergences.
 
         A result with anything to report is that of a replay, plus the deviations that shadows showed.
         """
-        budget = WorkBudget(tuning.MAX_RUN_WORK)
+        try:
+            return self._run_within_limit(scenario, has_shadows, collects_features)
+        except ClockSkewError:
+            return self._run_within_limit(self._reduce_skews(scenario), has_shadows, collects_features)
+
+    def _reduce_skews(self, scenario: Scenario) -> Scenario:
+        """Keep each clock so close that a daemon's work to catch up cannot excuse a busy loop."""
+        skews = [rule for rule in scenario.rules if isinstance(rule, Skew) and rule.offset_ms > 0]
+        limit_ms = MAX_TESTED_SKEW_MS // len(skews)
+        reduced = {
+            rule: structs.replace(rule, offset_ms=limit_ms) for rule in skews if rule.offset_ms > limit_ms
+        }
+        self.counter.add_unfired_rules(reduced)
+        rules = (reduced.get(rule, rule) if isinstance(rule, Skew) else rule for rule in scenario.rules)
+        return structs.replace(scenario, rules=tuple(rules))
+
+    def _run_within_limit(self, scenario: Scenario, has_shadows: bool, collects_features: bool) -> Trial:
+        budget = WorkBudget(compute_run_limit(self.simulator, self.request.options, scenario))
         nodes = range(len(scenario.clients) * has_shadows)
         result = run_with_shadows(
             self.simulator, scenario, nodes, collects_features=collects_features, work_limit=budget.limit
@@ -105,8 +124,16 @@ class SearchUnit:
         return Trial(prefix, prefix_result) if is_equivalent else None
 
     def _finish_prefix(self, scenario: Scenario, stopped: RunResult) -> Trial:
-        """Run the rules that fired for one more height, to the end, which tells slowness from a livelock."""
+        """Run the rules that fired for one more height, to the end, which tells slowness from a livelock.
+
+        If no fault has fired, the rules of that height stay too. The others count as unfired.
+        """
         heights = min(scenario.heights, 1 + max(stopped.finalized_heights.values(), default=0))
-        rules = tuple(scenario.rules[index] for index in sorted(stopped.fired_rules))
-        prefix = structs.replace(scenario, heights=heights, rules=rules)
+        has_fault = any(not isinstance(scenario.rules[index], Submit) for index in stopped.fired_rules)
+        rules, omitted_rules = list[Rule](), list[Rule]()
+        for index, rule in enumerate(scenario.rules):
+            is_kept = index in stopped.fired_rules or (not has_fault and (rule.at.height or 0) <= heights)
+            (rules if is_kept else omitted_rules).append(rule)
+        prefix = structs.replace(scenario, heights=heights, rules=tuple(rules))
+        self.counter.add_unfired_rules(omitted_rules)
         return Trial(prefix, self.simulator.run(prefix))

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from forkhunt.model.description import LogPatterns, Query, TransactionRequest, Variables
 from forkhunt.model.events import EventTrigger
+from forkhunt.model.limits import Limits
 from forkhunt.model.requests import Command, RequestTemplate, Variable
 from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.scenario import MAX_HEIGHTS
@@ -52,6 +53,9 @@ class Launch(NamedTuple):
     setup: tuple[Command, ...] = ()
     processes: tuple[Command, ...] = ()
     revision: Revision = CURRENT_REVISION
+    # With None, the defaults apply, and to exceed any limit is the client's failure, as in the client ABI.
+    limits: Limits | None = None
+    failing_calls: tuple[str, ...] = ()
 
 
 class Daemon(ABC):

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from forkhunt.model.documents import FieldError, KeyPath
 from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX, REQUEST_PREFIX
+from forkhunt.model.limits import Limits
 from forkhunt.model.request_validation import (
     validate_identifiers,
     validate_request_templates,
@@ -17,7 +18,7 @@ from forkhunt.model.request_validation import (
     validate_transport,
 )
 from forkhunt.model.requests import Command, DaemonRequest, Interval, RequestTemplate, Variable
-from forkhunt.model.scenario import MAX_HEIGHTS, Record
+from forkhunt.model.scenario import EPOCH_MS, MAX_HEIGHTS, Record
 from forkhunt.model.segment import VOTE_TYPES
 from forkhunt.model.templates import list_variable_names, validate_pattern, validate_template
 
@@ -112,6 +113,11 @@ class Description(Record):
     lists: dict[str, NodeList] = {}
     # Alternative sets of further variables. A scenario selects one for all nodes.
     variants: Annotated[tuple[dict[str, str], ...], Meta(max_length=MAX_VARIANTS)] = ()
+    # Each further variable's values, by node index.
+    node_variables: dict[str, tuple[str, ...]] = {}
+    limits: Limits = Limits()
+    # Unsupported system calls that return an error, because the daemon can do without them.
+    failing_calls: tuple[str, ...] = ()
     log: LogPatterns = LogPatterns()
     query: Query | None = None
     submit: TransactionRequest | None = None
@@ -148,8 +154,20 @@ def read_position(match: re.Match[bytes], default_height: int = 0) -> tuple[int,
     return height, _read_number(match, "round", _MAX_ROUND, 0)
 
 
+def _complete_variables(description: Description, node: Variables, index: int) -> dict[str, str]:
+    """Return the plug-in's variables `node` of node `index`, with `$start_time` and the `node_variables`."""
+    variables = {"start_time": str(EPOCH_MS // 1000), **node}
+    for name, values in description.node_variables.items():
+        if index >= len(values):
+            message = f"node {index} has no value; expected more than {len(values)} values"
+            raise FieldError(("daemon", "node_variables", name), message)
+        variables[name] = values[index]
+    return variables
+
+
 def create_variables(description: Description, nodes: Sequence[Variables], index: int) -> dict[str, str]:
     """Return the variables of node `index`, with its lists. An unknown name in an item raises KeyError."""
+    nodes = [_complete_variables(description, node, node_index) for node_index, node in enumerate(nodes)]
     variables = {"node_count": str(len(nodes)), **nodes[index]}
     for name, node_list in description.lists.items():
         start = 0 if node_list.limit is None else index + 1
@@ -190,6 +208,7 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
 
 def validate_variables(description: Description, node: Variables, path: KeyPath) -> None:
     """Raise `FieldError` for a template of the description at `path` that names a variable not in `node`."""
+    node = _complete_variables(description, node, 0)
     for key, text, names in _list_templates(description):
         known = sorted({*node, *names})
         if unknown := [name for name in Template(text).get_identifiers() if name not in known]:

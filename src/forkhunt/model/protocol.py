@@ -274,6 +274,10 @@ class Schedules:
         """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""
         return scenario
 
+    def adapt_scenario(self, random: Random, scenario: Scenario) -> Scenario:
+        """Return the generated `scenario` as the search runs it, if the general faults miss this protocol."""
+        return scenario
+
     def replace_schedules(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario`, whose only rules are transactions, with a schedule at its last height."""
         return self.generate_schedule(random, scenario)

@@ -33,6 +33,12 @@ class Revision(IntEnum):
     SPIN_LOOPS = 8
     # `EXACT_SYNCS` holds in the weak crash model too.
     EXACT_WEAK_SYNCS = 8
+    # Netlink and inotify exist.
+    NETLINK_AND_INOTIFY = 8
+    # A limit or a gap of the simulator gives an error, and no client failure.
+    GAP_ERRORS = 8
+    # `gettimeofday` is a read of the clock, as `clock_gettime` is, and no system call.
+    VDSO_TIME_OF_DAY = 8
 
 
 CURRENT_REVISION = max(Revision)

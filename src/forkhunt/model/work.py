@@ -111,6 +111,10 @@ class Statistics(Record):
     build_work: dict[str, int] = {}
     # By `format_upgrade`: the runs, small ones too, in which a node restarted on another build's files.
     upgrade_counts: dict[str, int] = {}
+    # By action: the faults whose trigger never came, or that the search removed or reduced.
+    unfired_counts: dict[str, int] = {}
+    # Those of `scenario_count` that had faults, none of which fired.
+    unfired_scenario_count: int = 0
 
     def get_fault_counts(self) -> dict[str, int]:
         """Return `fired_counts` without the transactions, which are no faults."""

@@ -22,6 +22,10 @@ class HostLimitError(StepError):
     is_portable = False
 
 
+class ClockSkewError(HostLimitError):
+    """A step has exceeded its limit while the node's wall clock was far ahead."""
+
+
 class Instance(typing.Protocol):
     """One running client.
 

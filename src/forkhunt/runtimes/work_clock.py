@@ -20,6 +20,8 @@ _STORAGE: Final = np.zeros(1, np.int64)
 _TICKS: Final = _STORAGE.data
 # Compiled code adds to the int64 at this address.
 TICKS_ADDRESS: Final = _STORAGE.ctypes.data
+# The part of the clock that native nodes took to start up.
+_STARTUP_WORK: Final = np.zeros(1, np.int64).data
 _is_excluded: Final = ContextVar("is_work_excluded", default=False)
 
 
@@ -44,17 +46,32 @@ def refund_ticks(tick_count: int) -> None:
 @contextmanager
 def exclude_work() -> Iterator[None]:
     """Stop the clock. Filling a cache that outlives a task needs this, since only one task pays for it."""
-    tick_count, token = _TICKS[0], _is_excluded.set(True)
+    values, token = (_TICKS[0], _STARTUP_WORK[0]), _is_excluded.set(True)
     try:
         yield
     finally:
-        _TICKS[0] = tick_count
+        _TICKS[0], _STARTUP_WORK[0] = values
         _is_excluded.reset(token)
 
 
 def is_work_excluded() -> bool:
     """Test whether the caller is within `exclude_work`."""
     return _is_excluded.get()
+
+
+def read_startup_work() -> int:
+    """Return the work that `StartupMeter` has counted. Only differences have a meaning."""
+    return _STARTUP_WORK[0]
+
+
+class StartupMeter:
+    """Counts the work from its construction to `stop` as start-up, which no limit of a run includes."""
+
+    def __init__(self) -> None:
+        self._start_ticks = _TICKS[0]
+
+    def stop(self) -> None:
+        _STARTUP_WORK[0] += (_TICKS[0] - self._start_ticks) // TICKS_PER_WORK
 
 
 class WorkBudget:

@@ -403,6 +403,8 @@ class Run:
         if reason == state.STEP_FAILURE and node not in self.instances:
             return  # A shadow whose node crashed during the step, possibly before the point of failure.
         try:
+            if reason == state.OVERSIZED_FILES and self.protocol.has_connections:
+                raise StepError(f"{OVERSIZED_FILES_MESSAGE}, which is {DISK_CAPACITY} bytes")
             self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
         except StepError as error:
             if self.deferred_errors is None:

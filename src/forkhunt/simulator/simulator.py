@@ -14,7 +14,13 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.runtimes.work_clock import TICKS_ADDRESS, TICKS_PER_WORK, charge_work, read_work
+from forkhunt.runtimes.work_clock import (
+    TICKS_ADDRESS,
+    TICKS_PER_WORK,
+    charge_work,
+    read_startup_work,
+    read_work,
+)
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.final_query import run_final_queries
@@ -43,6 +49,16 @@ class _Workspace:
         self.memory = KernelMemory()
         self.checkpoints: list[tuple[Checkpoint, list[AdversaryCall]]] = []
         self.executed_event_count = 0
+
+
+class _RunLimit:
+    """The work that a run may take from now. The start-up of its nodes postpones the end."""
+
+    def __init__(self, work_limit: int | None) -> None:
+        self._stop_ticks, self._startup_work = compute_stop_ticks(work_limit), read_startup_work()
+
+    def get_stop_ticks(self) -> int:
+        return min(NEVER, self._stop_ticks + (read_startup_work() - self._startup_work) * TICKS_PER_WORK)
 
 
 class Simulator:
@@ -105,9 +121,9 @@ class Simulator:
         the rate, except for the wall clock in a step that can propose.
         `on_step` streams the steps of `traced_node`, or by default of all nodes.
         The run stops early after the step that reaches `stop_event_count`, or with which its clients and
-        faults have taken `work_limit` (runtimes/work_clock.py).
+        faults have taken `work_limit` (runtimes/work_clock.py), besides the start-up of native nodes.
         """
-        memory, stop_ticks = self._workspace.memory, compute_stop_ticks(work_limit)
+        memory, limit = self._workspace.memory, _RunLimit(work_limit)
         with closing(self.create_run(scenario)) as run:
             run.start(shadows)
             if collects_features:
@@ -116,7 +132,7 @@ class Simulator:
             memory["shadow_rate_exponent"] = shadow_rate_exponent
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
-            advance = partial(self._advance, run, stop_ticks, on_step, traced_node)
+            advance = partial(self._advance, run, limit, on_step, traced_node)
             run.deferred_errors = []
             if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
                 stop_reason = finish_requests(run, advance)
@@ -137,7 +153,7 @@ class Simulator:
         """
         if not all(runtime.supports_snapshots for runtime in self.runtimes.values()):
             return self.run(scenario, observers=observers, work_limit=work_limit)
-        stop_ticks = compute_stop_ticks(work_limit)
+        limit = _RunLimit(work_limit)
         memory, checkpoints = self._workspace.memory, self._workspace.checkpoints
         with closing(Run(memory, self.protocol, self.runtimes, scenario)) as run:
             while checkpoints:
@@ -152,7 +168,7 @@ class Simulator:
             while True:
                 reached = memory["highest_height"]
                 memory["stop_height"] = min((h for h in checkpoint_heights if h > reached), default=NEVER)
-                reason = self._advance(run, stop_ticks)
+                reason = self._advance(run, limit)
                 if reason != state.STOPPED or memory["highest_height"] < memory["stop_height"]:
                     return _observe_run(run, reason, observers)
                 if not run.deferred_errors:
@@ -161,12 +177,12 @@ class Simulator:
     def _advance(
         self,
         run: Run,
-        stop_ticks: int,
+        limit: _RunLimit,
         on_step: Callable[[TraceStep], None] | None = None,
         traced_node: int | None = None,
     ) -> int:
         memory = run.memory
-        memory["ticks_address"], memory["stop_ticks"] = TICKS_ADDRESS, stop_ticks
+        memory["ticks_address"], memory["stop_ticks"] = TICKS_ADDRESS, limit.get_stop_ticks()
         first_event = memory["event_count"]
         reason = state.INTERRUPTED
         while reason == state.INTERRUPTED:
@@ -174,6 +190,9 @@ class Simulator:
             if on_step and traced_node in (None, memory["last_node"]) and (step := read_step(run)):
                 on_step(step)
             run.serve_requests()
+            if reason == state.STOPPED and memory["stop_ticks"] < limit.get_stop_ticks():
+                # If another limit has stopped the kernel, it stops again at once.
+                memory["stop_ticks"], reason = limit.get_stop_ticks(), state.INTERRUPTED
             if reason == state.TIMED_OUT and not memory["ignores_conflict"] and not has_honest_fork(run):
                 # A conflict of weights only, or outside the fault model, must not shorten the timeout.
                 memory["ignores_conflict"] = 1

@@ -90,15 +90,17 @@ class DescribedProtocol(Protocol):
         """Return the template variables of node `index`, other than its stake. A subclass can add some."""
         return {"index": str(index), "number": str(index + 1), "host": f"10.0.0.{index + 1}"}
 
+    def list_node_variables(self, scenario: Scenario) -> list[dict[str, str]]:
+        """Return the template variables of each node. A subclass can add some that depend on `scenario`."""
+        weights = enumerate(self.get_initial_weights(scenario))
+        return [self.create_variables(index) | {"stake": str(weight)} for index, weight in weights]
+
     def list_proposers(self, scenario: Scenario, height: int, round_count: int) -> list[int]:
         """Return the proposer of each of the first rounds of `height`, if a subclass knows the order."""
         return []
 
     def encode_genesis(self, scenario: Scenario) -> bytes:
-        weights = self.get_initial_weights(scenario)
-        nodes = [
-            self.create_variables(index) | {"stake": str(weight)} for index, weight in enumerate(weights)
-        ]
+        nodes = self.list_node_variables(scenario)
         triggers = dict.fromkeys(filter(None, (get_trigger(rule.at) for rule in scenario.rules)))
         variant = scenario.genesis.variant if scenario.genesis else 0
         return msgspec.json.encode(segment.StartPayload(scenario.heights, nodes, tuple(triggers), variant))
@@ -109,7 +111,7 @@ class DescribedProtocol(Protocol):
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         # Each attempt costs a run, and few descriptions have more variants than these.
         for variant in range(min(scenario.genesis.variant if scenario.genesis else 0, 4)):
-            yield structs.replace(scenario, genesis=DaemonGenesis(variant))
+            yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, variant=variant))
         yield from simplify_requests(scenario)
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:

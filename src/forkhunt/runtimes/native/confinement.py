@@ -5,6 +5,7 @@ import resource
 import signal
 import socket
 import struct
+from functools import cache
 from typing import Final
 
 from forkhunt.runtimes.native import stub
@@ -19,7 +20,6 @@ SOCKET_DESCRIPTOR: Final = 1
 IMAGE_DESCRIPTOR: Final = 2
 _LISTENER_DESCRIPTOR: Final = 3
 
-MEMORY_LIMIT: Final = 2 << 30
 # MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE. RLIMIT_DATA does not count shared mappings.
 MAP_FLAGS: Final = 0x4012
 # With MAP_SHARED instead, and only for SHARED_DESCRIPTOR.
@@ -82,7 +82,9 @@ def _encode_filter() -> bytes:
     )
 
 
-def _encode_setup() -> tuple[list[HostCall], bytes]:
+@cache
+def encode_setup(memory_limit: int) -> tuple[list[HostCall], bytes]:
+    """Return the calls, and the data at `stub.SETUP_DATA_OFFSET` to which they point."""
     data = bytearray()
 
     def store(content: bytes) -> int:
@@ -112,7 +114,7 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
         ("prctl", 38, 1),  # PR_SET_NO_NEW_PRIVS
         ("prctl", 41, 1),  # PR_SET_THP_DISABLE: huge pages would multiply the memory of 64 processes.
         ("setrlimit", resource.RLIMIT_CORE, store_words(0, 0)),
-        ("setrlimit", resource.RLIMIT_DATA, store_words(MEMORY_LIMIT, MEMORY_LIMIT)),
+        ("setrlimit", resource.RLIMIT_DATA, store_words(memory_limit, memory_limit)),
         ("sigaltstack", store_words(stack, 0, stub.SIGNAL_STACK_SIZE)),
         *(("rt_sigaction", number, address, 0, 8) for number, address in actions.items()),
         ("rt_sigprocmask", signal.SIG_SETMASK, store_words(mask), 0, 8),
@@ -123,6 +125,3 @@ def _encode_setup() -> tuple[list[HostCall], bytes]:
         *(("close", descriptor) for descriptor in (SOCKET_DESCRIPTOR, _LISTENER_DESCRIPTOR)),
     ]
     return calls, bytes(data)
-
-
-SETUP_CALLS, SETUP_DATA = _encode_setup()

@@ -9,12 +9,14 @@ from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.failures import FATAL_LINE, LOGGED_FAILURE
 from forkhunt.model.segment import NO_RECEIVER
-from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.errors import ClientError, LimitError
 from forkhunt.runtimes.native.linux.streams import Sink
 from forkhunt.runtimes.native.outbox import Outbox
 
 _LOG_CAPACITY: Final = 1 << 16
 _EXCERPT_LINE_COUNT: Final = 32
+# Enough for an error message with its stack trace.
+_LAST_LINE_COUNT: Final = 20
 _EXCERPT_LINE_LENGTH: Final = 300
 _NOT_PRINTABLE: Final = re.compile(rb"[^ -~]")
 _PANIC: Final = re.compile(r"panic|fatal error|Assertion")
@@ -54,7 +56,7 @@ class Console:
             partial_line.clear()
         partial_line += rest
         if len(partial_line) > OUTBOX_CAPACITY:
-            raise ClientError(f"wrote a line of more than {OUTBOX_CAPACITY} bytes")
+            raise LimitError(f"wrote a line of more than {OUTBOX_CAPACITY} bytes")
 
     def _take_line(self, line: bytes) -> None:
         if self._failure_pattern is not None and (match := self._failure_pattern.search(line)):
@@ -91,14 +93,25 @@ class Console:
         self._log.clear()
         return log
 
-    def describe_failure(self, cause: str) -> str:
-        """Return `cause`, refined by any panic message, and then the step's log around the fatal line."""
+    def _split_step_log(self) -> tuple[list[str], str | None, int]:
+        """Return the step's lines, any panic message, and the index of the fatal line or the line count."""
         step_log = self._log[max(0, len(self._log) - self.step_log_size) :]
         lines = [_decode_line(line) for line in step_log.strip().splitlines()]
-        # Every Go panic exits with status 2, so the cause alone would merge unrelated reports.
-        if panic := next(filter(_PANIC.search, lines), None):
-            cause += f": {_VALUE.sub('N', panic)}"
+        panic = next(filter(_PANIC.search, lines), None)
         fatal_indexes = (index for index, line in enumerate(lines) if FATAL_LINE.search(line))
-        fatal_index = max(fatal_indexes, default=lines.index(panic) if panic else len(lines))
+        return lines, panic, max(fatal_indexes, default=lines.index(panic) if panic else len(lines))
+
+    def get_fatal_text(self) -> str:
+        """Return the step's log from the fatal line on, or without such a line, its end."""
+        lines, _, fatal_index = self._split_step_log()
+        return "\n".join(lines[fatal_index:] or lines[-_LAST_LINE_COUNT:])
+
+    def describe_failure(self, message: str) -> str:
+        """Return `message` with any panic in its first line, and then the log around the fatal line."""
+        (cause, *details), (lines, panic, fatal_index) = message.split("\n"), self._split_step_log()
+        # Every Go panic exits with status 2, so the cause alone would merge unrelated reports.
+        if panic:
+            cause += f": {_VALUE.sub('N', panic)}"
         start = max(0, min(fatal_index, len(lines) - _EXCERPT_LINE_COUNT))
-        return "\n".join([cause, *(f"log: {line}" for line in lines[start : start + _EXCERPT_LINE_COUNT])])
+        excerpt = (f"log: {line}" for line in lines[start : start + _EXCERPT_LINE_COUNT])
+        return "\n".join([cause, *details, *excerpt])

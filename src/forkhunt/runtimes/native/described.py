@@ -12,6 +12,7 @@ from forkhunt.model.daemon import Address, Daemon, Launch, RpcPlan
 from forkhunt.model.description import Description, create_variables, read_position, validate_variables
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.interface import StepError
+from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 
 # A longer value is compared by its hash.
 _MAX_VALUE_SIZE: Final = 64
@@ -47,6 +48,8 @@ class DescribedDaemon(Daemon):
     logs_reports = True
 
     def __init__(self, description: Description) -> None:
+        if unknown := sorted(set(description.failing_calls) - CALL_NUMBERS.keys()):
+            raise InputError(f"daemon.failing_calls: {unknown[0]!r} is not a system call of Linux on x86-64")
         self.description = description
         self.log_patterns = log = description.log
         self._finalized = None if log.finalized is None else re.compile(log.finalized.encode())
@@ -83,6 +86,8 @@ class DescribedDaemon(Daemon):
             ),
             triggers=decoded.triggers,
             revision=decoded.get_revision(),
+            limits=description.limits,
+            failing_calls=description.failing_calls,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),
             processes=tuple(

@@ -6,7 +6,7 @@ from typing import Final, Protocol
 
 from forkhunt.model import abi
 from forkhunt.model.revision import Revision
-from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.errors import LimitError
 from forkhunt.runtimes.native.linux.files import File
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.sparse_bytes import SparseBytes
@@ -72,7 +72,7 @@ class DiskFile(File, ABC):
 
     def _extend_content(self, size: int) -> None:
         if size > self._get_capacity():
-            raise ClientError(f"exceeded the file size limit of {self._get_capacity()} bytes")
+            raise LimitError(f"exceeded the file size limit of {self._get_capacity()} bytes")
         self.content.resize(max(size, len(self.content)))
 
     def write(self, offset: int, data: bytes) -> None:

@@ -15,6 +15,18 @@ class ExitError(ClientError):
         self.status = status
 
 
+class LimitError(ClientError):
+    """The client exceeded a limit that Linux does not have. gaps.py decides whether that is its failure."""
+
+
+class MemoryLimitError(LimitError):
+    """The limit is that of a process's memory."""
+
+
+class StepLimitError(LimitError):
+    """The limit is that of a step's calls or CPU time."""
+
+
 class DeniedCallError(Exception):
     """The current system call is unsupported with these arguments, which the message names."""
 

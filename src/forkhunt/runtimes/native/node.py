@@ -5,10 +5,16 @@ from random import Random
 from typing import Final, NamedTuple
 
 from forkhunt.model import abi
-from forkhunt.model.daemon import Daemon
+from forkhunt.model.daemon import Daemon, Launch
+from forkhunt.model.limits import Limits
+from forkhunt.model.revision import Revision
+from forkhunt.model.scenario import EPOCH_MS
+from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
+from forkhunt.runtimes.native.errors import ClientError, LimitError
 from forkhunt.runtimes.native.events import EventMatcher
 from forkhunt.runtimes.native.frames import FramedTransport
+from forkhunt.runtimes.native.gaps import attribute_limit, find_gap
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.mounting import create_system_files, mount_volume
@@ -19,7 +25,7 @@ from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.startup import Startup
 from forkhunt.runtimes.native.volume import Volume
 from forkhunt.runtimes.native.weak_volume import WeakVolume
-from forkhunt.runtimes.work_clock import charge_work
+from forkhunt.runtimes.work_clock import StartupMeter, charge_work
 
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
 _DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
@@ -31,6 +37,7 @@ class _Running(NamedTuple):
     processes: ProcessGroup
     transport: Host | FramedTransport
     volume: Volume
+    launch: Launch
 
 
 class NativeNode:
@@ -48,7 +55,42 @@ class NativeNode:
         self._timer_ms: int | None = None
 
     def step(self, inbox: bytes, monotonic_ns: int, wall_ns: int) -> bytes:
-        """Return the outbox for `inbox`, or raise ClientError."""
+        """Return the outbox for `inbox`, or raise ClientError or StepError."""
+        is_starting = self._running is None or self._running.processes.daemon.is_starting
+        meter = StartupMeter() if is_starting and not self._outbox.finalized_height else None
+        try:
+            return self._run_step(inbox, monotonic_ns, wall_ns)
+        except ClientError as error:
+            raise self._attribute_error(
+                error, (wall_ns - monotonic_ns) // MILLISECOND_NS - EPOCH_MS
+            ) from None
+        finally:
+            if meter is not None:
+                meter.stop()
+
+    def _attribute_error(self, error: ClientError, skew_ms: int) -> ClientError | StepError:
+        if self._running is None:
+            return error
+        processes, _, volume, launch = self._running
+        if launch.limits is None or launch.revision < Revision.GAP_ERRORS:
+            return error
+        process = processes.last_process
+        if isinstance(error, LimitError):
+            is_new_node = volume.is_new and not self._outbox.finalized_height
+            cause = attribute_limit(
+                error,
+                launch.limits,
+                is_starting=process.is_starting,
+                is_new_node=is_new_node,
+                skew_ms=skew_ms,
+            )
+        else:
+            cause = find_gap(error, process, self.console.get_fatal_text()) or error
+        if isinstance(cause, StepError):
+            return type(cause)(self.console.describe_failure(f"{self._image.name}: {cause}"))
+        return cause
+
+    def _run_step(self, inbox: bytes, monotonic_ns: int, wall_ns: int) -> bytes:
         self.console.step_log_size = 0
         charge_work(_STEP_WORK)
         for kind, argument, payload in abi.decode_records(inbox):
@@ -99,9 +141,12 @@ class NativeNode:
             if self._daemon.transport == "host"
             else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
         )
-        machine = Machine(self._image, transport, volume, random, {}, launch.revision)
+        limits = launch.limits or Limits()
+        machine = Machine(
+            self._image, transport, volume, random, {}, launch.revision, limits, launch.failing_calls
+        )
         processes = ProcessGroup(machine, 2 * self._seed, launch.environment)
-        self._running = _Running(processes, transport, volume)
+        self._running = _Running(processes, transport, volume, launch)
         if isinstance(transport, Host):
             transport.attach_processes(processes)
         Startup(launch, processes, volume, self.console).start_programs()

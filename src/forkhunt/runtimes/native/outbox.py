@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from typing import Final
 
 from forkhunt.model import abi
-from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.errors import LimitError
 from forkhunt.runtimes.native.events import EventMatcher, EventRecord
 from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE
 
@@ -30,6 +30,8 @@ class Outbox:
         self.events: EventMatcher | None = None
         # The file of each WRITE and TRUNCATE record so far, in the weak crash model.
         self.changed_files = array("H")
+        # Each gets the operation and the path of every file event.
+        self.file_listeners: dict[Callable[[str, str], None], None] = {}
         self._records = bytearray()
         self._finalized_size = 0
         self._receivers: dict[bytes, list[int]] = {}
@@ -38,7 +40,7 @@ class Outbox:
     def _append(self, kind: int, argument: int, payload: bytes) -> None:
         self._records += abi.encode_record(kind, argument, payload)
         if len(self._records) > abi.OUTBOX_CAPACITY:
-            raise ClientError(f"invalid outbox: one step's output exceeds {abi.OUTBOX_CAPACITY} bytes")
+            raise LimitError(f"invalid outbox: one step's output exceeds {abi.OUTBOX_CAPACITY} bytes")
 
     def send(self, peer: int, message: bytes) -> None:
         """Queue `message` for node `peer`."""
@@ -88,6 +90,8 @@ class Outbox:
         """Append the EVENT records for `operation` on `path`, after the operation's own records."""
         if self.events is not None:
             self.add_events(self.events.match_file_operation(operation, path))
+        for listener in self.file_listeners:
+            listener(operation, path)
 
     def write_file(self, number: int, offset: int, data: bytes) -> None:
         """Append the WRITE records for `data`."""

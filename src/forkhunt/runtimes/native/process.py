@@ -5,17 +5,19 @@ import mmap
 import os
 import signal
 import struct
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cache
 from random import Random
 from typing import Final, NamedTuple
 
+from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS, Limits
 from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import (
     ClientError,
     DeniedCallError,
     MissingInstructionError,
+    StepLimitError,
     SystemCallError,
     UnsupportedError,
 )
@@ -24,8 +26,10 @@ from forkhunt.runtimes.native.linux.clocks import Clocks
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.file_system import FileSystem
 from forkhunt.runtimes.native.linux.files import Device, OpenFile
+from forkhunt.runtimes.native.linux.inotify import Inotify
 from forkhunt.runtimes.native.linux.locks import Locks
 from forkhunt.runtimes.native.linux.memory import Memory
+from forkhunt.runtimes.native.linux.netlink import NetlinkSockets
 from forkhunt.runtimes.native.linux.paths import Paths
 from forkhunt.runtimes.native.linux.polling import Polling
 from forkhunt.runtimes.native.linux.process_control import ProcessControl
@@ -43,8 +47,15 @@ from forkhunt.runtimes.native.processor import (
     emulate_instruction,
     get_missing_instruction,
 )
+from forkhunt.runtimes.native.refusals import REFUSAL_RESULTS, Refusals
 from forkhunt.runtimes.native.sandbox import BUSY_LOOP_MESSAGE, Sandbox
-from forkhunt.runtimes.native.scheduler import MAX_TIME_SLICE, SECOND_NS, Thread, ThreadScheduler
+from forkhunt.runtimes.native.scheduler import (
+    MAX_TIME_SLICE,
+    MILLISECOND_NS,
+    SECOND_NS,
+    Thread,
+    ThreadScheduler,
+)
 from forkhunt.runtimes.native.spin_loops import SpinDetector, SpinLoop
 from forkhunt.runtimes.native.stub import (
     CLOCK_NS,
@@ -53,6 +64,7 @@ from forkhunt.runtimes.native.stub import (
     RAX,
     REGISTERS_OFFSET,
     RIP,
+    SERVES_TIME_OF_DAY,
     SIGNAL_INFO_OFFSET,
     TIME_SLICE,
 )
@@ -127,18 +139,23 @@ class Machine(NamedTuple):
     random: Random
     unix_bindings: UnixBindings
     revision: Revision = CURRENT_REVISION
+    limits: Limits = Limits()
+    failing_calls: Collection[str] = ()
 
 
 class Process:
     """Everything that it does is a function of `machine`, `seed`, and what the caller feeds it.
 
-    The caller resets `call_count` at each step.
+    `call_count` has the calls since `start_step`.
     """
 
     def __init__(self, machine: Machine, seed: int) -> None:
         charge_work(_START_WORK)
-        self._image, network, volume, self._random, unix_bindings, revision = machine
-        self._sandbox = sandbox = Sandbox(self._image.descriptor)
+        self._image, network, volume, self._random, unix_bindings, revision, self._limits, _ = machine
+        self._sandbox = sandbox = Sandbox(self._image.descriptor, self._limits.get_memory_size())
+        self.refusals = Refusals(machine.failing_calls)
+        self.is_starting = True
+        self._startup_end_ns: int | None = None
         schedule_random = Random(seed)
         self.scheduler = scheduler = ThreadScheduler(sandbox, schedule_random)
         self._descriptors = descriptors = DescriptorTable(sandbox)
@@ -148,6 +165,9 @@ class Process:
         sync_latency_ns = schedule_random.choice(_SYNC_LATENCIES_NS)
         file_system = FileSystem(sandbox, scheduler, descriptors, self._transfers, volume, sync_latency_ns)
         paths = Paths(sandbox, descriptors, volume, file_system)
+        sandbox.words[SERVES_TIME_OF_DAY] = revision >= Revision.VDSO_TIME_OF_DAY
+        is_extended = revision >= Revision.NETLINK_AND_INOTIFY
+        sockets_type = NetlinkSockets if is_extended else UnixSockets
         components: tuple[object, ...] = (
             self._transfers,
             self._signals,
@@ -159,10 +179,11 @@ class Process:
             Polling(sandbox, scheduler, descriptors),
             Sockets(sandbox, descriptors, self._transfers, network)
             if network.has_weak_model
-            else UnixSockets(sandbox, descriptors, self._transfers, network, paths, unix_bindings),
+            else sockets_type(sandbox, descriptors, self._transfers, network, paths, unix_bindings),
             System(sandbox, self._random),
             Threads(sandbox, scheduler),
             ProcessControl(sandbox, scheduler),
+            *([Inotify(sandbox, descriptors, paths, volume.outbox)] if is_extended else []),
         )
         self._handlers = _CONSTANT_HANDLERS | {
             number: getattr(component, name)
@@ -189,9 +210,24 @@ class Process:
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
 
+    def start_step(self) -> None:
+        """Start to count the calls of a new step."""
+        self.call_count = 0
+        self.refusals.start_step()
+
+    def _select_limits(self) -> None:
+        now_ns = self.scheduler.get_time()
+        self._startup_end_ns = self._startup_end_ns or now_ns + STARTUP_MS * MILLISECOND_NS
+        self.is_starting = now_ns < self._startup_end_ns
+        step_seconds = self._limits.get_step_seconds(is_starting=self.is_starting)
+        self._sandbox.limit_factor = step_seconds / DEFAULT_STEP_SECONDS
+
     def run(self, horizon_ns: int) -> None:
         """Run until every thread is blocked beyond `horizon_ns`."""
         scheduler, registers, words = self.scheduler, self._sandbox.registers, self._sandbox.words
+        # The limits must not drop within a step, in which the calls add up.
+        if self.is_starting and not self.call_count:
+            self._select_limits()
         self._next_check_count = min(self._next_check_count, self.call_count + _CHECK_INTERVAL)
         self._reset_cpu_time()
         self._memory.mappings.compared_size = 0
@@ -240,7 +276,7 @@ class Process:
         """Run the current thread until it blocks, exits or is preempted."""
         sandbox, scheduler = self._sandbox, self.scheduler
         words, frame, runnable = sandbox.words, sandbox.frame, scheduler.runnable
-        mappings = self._memory.mappings
+        mappings, refusals = self._memory.mappings, self.refusals
         time_slice = scheduler.draw_time_slice() if runnable else MAX_TIME_SLICE
         while True:
             if thread.pending_signals:
@@ -271,12 +307,11 @@ class Process:
                 except SystemCallError as error:
                     result = -error.code
                 except DeniedCallError as error:
-                    name, detail = CALL_NAMES.get(number, number), f" ({error})" if error.args else ""
-                    raise UnsupportedError(
-                        f"{self._image.name} made an unsupported system call: {name}{detail}"
-                    ) from None
+                    result = self._fail_call(number, error)
                 if result is None:
                     return
+                if result in REFUSAL_RESULTS or number == refusals.pending_number:
+                    refusals.note_result(number, result, self.call_count)
                 sandbox.registers[RAX] = result
                 if number in _ALLOCATOR_CALLS:
                     time_slice = min(max(0, unused_count), MAX_TIME_SLICE)
@@ -306,11 +341,20 @@ class Process:
                 sandbox.resume()
         return False
 
+    def _fail_call(self, number: int, error: DeniedCallError) -> int:
+        """Return the result of an unsupported call, if the description lets it fail."""
+        if (result := self.refusals.fail_call(number, self.call_count)) is not None:
+            return result
+        name, detail = CALL_NAMES.get(number, number), f" ({error})" if error.args else ""
+        raise UnsupportedError(
+            f"{self._image.name} made an unsupported system call: {name}{detail}"
+        ) from None
+
     def _check_progress(self) -> None:
         """Keep a thread that never blocks from stopping the other threads or the run."""
-        if self.call_count > STEP_CALL_LIMIT:
-            raise ClientError(BUSY_LOOP_MESSAGE)
-        self.scheduler.advance_time(max(0, self.call_count - _POLLING_CALL_COUNT) * _POLLING_NS)
+        if (call_count := int(self.call_count / self._sandbox.limit_factor)) > STEP_CALL_LIMIT:
+            raise StepLimitError(BUSY_LOOP_MESSAGE)
+        self.scheduler.advance_time(max(0, call_count - _POLLING_CALL_COUNT) * _POLLING_NS)
         self._next_check_count = self.call_count + _CHECK_INTERVAL
         self._sandbox.check_cpu_time()
         if self.call_count >= self._metered_end_count:

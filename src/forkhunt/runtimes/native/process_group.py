@@ -16,11 +16,14 @@ _COMMAND_WORK: Final = 25_000
 
 
 class ProcessGroup:
-    """Runs one process at a time, until all are blocked. The daemon does not run while `is_daemon_paused`."""
+    """Runs one process at a time, until all are blocked. The daemon does not run while `is_daemon_paused`.
+
+    `last_process` is the one that ran last.
+    """
 
     def __init__(self, machine: Machine, seed: int, environment: Mapping[str, str]) -> None:
         self._machine, self._environment = machine, environment
-        self.daemon = Process(machine, seed)
+        self.daemon = self.last_process = Process(machine, seed)
         self.is_daemon_paused = False
         # Each command's executable, and the callback for its exit status.
         self._commands: dict[Process, tuple[str, Callable[[int], None]]] = {}
@@ -54,7 +57,7 @@ class ProcessGroup:
         # The kernel's timers cannot be shorter than this, so earlier deadlines expire in this step.
         horizon_ns, time_ns = monotonic_ns + MILLISECOND_NS - 1, monotonic_ns
         for process in self.daemon, *self._commands:
-            process.call_count = 0
+            process.start_step()
             # Calls and short sleeps take time, so the clock can be slightly ahead.
             time_ns = max(time_ns, process.scheduler.get_time())
         ready = self._list_processes()
@@ -74,6 +77,7 @@ class ProcessGroup:
         return [*self._commands] if self.is_daemon_paused else [self.daemon, *self._commands]
 
     def _run_process(self, process: Process, horizon_ns: int) -> None:
+        self.last_process = process
         if process is self.daemon:
             process.run(horizon_ns)
             return
@@ -83,7 +87,7 @@ class ProcessGroup:
         except ExitError as error:
             status = error.status
         except ClientError as error:
-            raise ClientError(f"{executable}: {error}") from None
+            raise type(error)(f"{executable}: {error}") from None
         self.daemon.scheduler.set_clocks(process.scheduler.get_time(), process.scheduler.get_wall_offset())
         if status is not None:
             self.kill_command(process)

@@ -13,28 +13,33 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Final
 
+from forkhunt.model.limits import DEFAULT_STEP_SECONDS
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.memory_files import create_memory_file
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 from forkhunt.runtimes.native.confinement import (
     IMAGE_DESCRIPTOR,
-    MEMORY_LIMIT,
-    SETUP_CALLS,
-    SETUP_DATA,
     SHARED_DESCRIPTOR,
     HostCall,
+    encode_setup,
 )
-from forkhunt.runtimes.native.errors import ClientError, SandboxError, SystemCallError
+from forkhunt.runtimes.native.errors import (
+    ClientError,
+    LimitError,
+    MemoryLimitError,
+    SandboxError,
+    StepLimitError,
+    SystemCallError,
+)
 from forkhunt.runtimes.native.listener import Listener
 from forkhunt.runtimes.native.pages import CHARGED, READABLE, PageFlags
 from forkhunt.runtimes.native.processor import MAX_INSTRUCTION_SIZE
 from forkhunt.runtimes.native.stub import CLIENT_TURN
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, charge_work
 
-STEP_CPU_SECONDS: Final = 5.0
+STEP_CPU_SECONDS: Final = float(DEFAULT_STEP_SECONDS)
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
-OUT_OF_MEMORY_MESSAGE: Final = f"out of memory: the limit is {MEMORY_LIMIT} bytes"
 _UNMETERED_SECONDS: Final = 0.05
 _MAX_PATH_LENGTH: Final = 4096
 
@@ -42,7 +47,10 @@ _MAX_PATH_LENGTH: Final = 4096
 class Sandbox:
     """`registers`, `frame` and `words` are views of memory that the client can write: never trusted."""
 
-    def __init__(self, image_descriptor: int) -> None:
+    def __init__(self, image_descriptor: int, memory_limit: int) -> None:
+        self.memory_limit = memory_limit
+        # Multiplies the limits of a step.
+        self.limit_factor = 1.0
         self._host_calls: list[str] = []
         self.pages = PageFlags()
         # Called whenever the process has run for a poll interval without a trap.
@@ -74,8 +82,9 @@ class Sandbox:
             os.ftruncate(shared_file.fileno(), stub.SHARED_SIZE)
             self.shared = mmap.mmap(shared_file.fileno(), stub.SHARED_SIZE)
             self.words = memoryview(self.shared).cast("q")
-            self.shared[stub.SETUP_DATA_OFFSET : stub.SETUP_DATA_OFFSET + len(SETUP_DATA)] = SETUP_DATA
-            for call in SETUP_CALLS:
+            setup_calls, setup_data = encode_setup(self.memory_limit)
+            self.shared[stub.SETUP_DATA_OFFSET : stub.SETUP_DATA_OFFSET + len(setup_data)] = setup_data
+            for call in setup_calls:
                 self.queue_host_call(call)
             self.words[stub.PAUSES_AFTER_CALLS] = 1
             self._child = subprocess.Popen(
@@ -132,6 +141,9 @@ class Sandbox:
     def _create_kill_error(self) -> SandboxError:
         return SandboxError(f"the host killed client process {self._child.pid}; is it out of memory?")
 
+    def _create_memory_error(self) -> MemoryLimitError:
+        return MemoryLimitError(f"out of memory: the limit is {self.memory_limit} bytes")
+
     def _check_alive(self) -> None:
         status = self._child.poll()
         if status == -signal.SIGKILL:
@@ -149,11 +161,12 @@ class Sandbox:
         if self._cpu_deadline is None:
             # Reading the CPU time takes two system calls, and nearly every step ends before it matters.
             if time.monotonic() - self._interval_start > _UNMETERED_SECONDS:
-                self._cpu_deadline = self._read_cpu_time() + STEP_CPU_SECONDS * CPU_LIMIT.factor
+                limit_seconds = STEP_CPU_SECONDS * self.limit_factor * CPU_LIMIT.factor
+                self._cpu_deadline = self._read_cpu_time() + limit_seconds
         elif self._read_cpu_time() > self._cpu_deadline:
             CPU_LIMIT.timeout_count += 1
-            charge_work(STEP_CPU_SECONDS * WORK_PER_SECOND)
-            raise ClientError(BUSY_LOOP_MESSAGE)
+            charge_work(STEP_CPU_SECONDS * self.limit_factor * WORK_PER_SECOND)
+            raise StepLimitError(BUSY_LOOP_MESSAGE)
 
     @contextlib.contextmanager
     def exclude_cpu_time(self) -> Iterator[None]:
@@ -198,7 +211,7 @@ class Sandbox:
             return
         code = -self.words[(stub.HOST_CALLS_OFFSET + index * stub.HOST_CALL.size) // 8]
         if code == errno.ENOMEM:
-            raise ClientError(OUT_OF_MEMORY_MESSAGE)
+            raise self._create_memory_error()
         if names[index] == "seccomp":
             cause = "forkhunt already runs under a seccomp listener, as in WSL2 with mirrored networking"
             if code != errno.EBUSY:
@@ -206,13 +219,13 @@ class Sandbox:
             raise SandboxError(
                 f"cannot start a native sandbox: seccomp gave {errno.errorcode.get(code)}; {cause}"
             )
-        raise ClientError(f"the host refused {names[index]} with {errno.errorcode.get(code)}")
+        raise LimitError(f"the host refused {names[index]} with {errno.errorcode.get(code)}")
 
     def change_pages(self, start: int, end: int, change: Callable[[int], int]) -> None:
         """Apply `change` to the flags of a range of pages, and enforce the memory limit."""
         self.pages.update(start, end, change)
-        if self.pages.charged_size > MEMORY_LIMIT:
-            raise ClientError(OUT_OF_MEMORY_MESSAGE)
+        if self.pages.charged_size > self.memory_limit:
+            raise self._create_memory_error()
 
     def read(self, address: int, size: int) -> bytes:
         """Return memory that the client can read. The caller bounds `size`."""

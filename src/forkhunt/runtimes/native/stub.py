@@ -30,6 +30,7 @@ INTERRUPT_SIGNAL: Final = int(signal.SIGUSR1)
 ENTRY_OFFSET: Final = 0x200
 HANDLER_OFFSET: Final = 0x280
 VDSO_OFFSET: Final = 0x800
+_TIME_OF_DAY_OFFSET: Final = 0x900
 
 # Indexes of the 64-bit words at the start of the shared memory.
 CLIENT_TURN: Final = 0  # 1 from the supervisor's reply until the stub's next notification.
@@ -42,6 +43,7 @@ TIME_SLICE: Final = 6  # How many more calls the stub may answer by itself.
 LOG_LENGTH: Final = 7
 PAUSES_AFTER_CALLS: Final = 8  # 0 to run the client right after the host calls.
 LOGS_SOCKET_OPTIONS: Final = 9  # 0 if only SO_RCVTIMEO matters to the supervisor.
+SERVES_TIME_OF_DAY: Final = 10  # 0 if the vDSO makes a system call for gettimeofday.
 
 # Offsets in the shared memory.
 HOST_CALLS_OFFSET: Final = 0x100
@@ -302,6 +304,37 @@ call_clock_gettime:
     mov eax, 228
     syscall
     ret
+
+.org {_TIME_OF_DAY_OFFSET}          # int gettimeofday(struct timeval *, struct timezone *)
+    cmp {_word(SERVES_TIME_OF_DAY)}, 0
+    je call_gettimeofday
+    test rdi, rdi
+    jz call_gettimeofday
+    cmp {_word(TIME_SLICE)}, 0
+    jle call_gettimeofday
+    dec {_word(TIME_SLICE)}
+    add {_word(CLOCK_NS)}, {CLOCK_READ_NS}
+    mov rax, {_word(CLOCK_NS)}
+    add rax, {_word(WALL_OFFSET_NS)}
+    xor edx, edx
+    mov ecx, 1000000000
+    div rcx
+    mov [rdi], rax
+    mov eax, edx
+    xor edx, edx
+    mov ecx, 1000
+    div rcx
+    mov [rdi + 8], rax
+    xor eax, eax
+    test rsi, rsi
+    jz return_time_of_day
+    mov [rsi], rax                  # the zone is UTC
+return_time_of_day:
+    ret
+call_gettimeofday:
+    mov eax, 96
+    syscall
+    ret
 """
 
 
@@ -316,8 +349,8 @@ def _assemble(source: str) -> bytes:
 
 
 def _encode_headers() -> bytes:
-    """Return ELF headers with one loaded segment and one dynamic symbol."""
-    offsets = 176, 288, 312, 360, 368, 396
+    """Return ELF headers with one loaded segment and the vDSO's two symbols."""
+    offsets = 176, 288, 312, 384, 392, 420
     dynamic, hash_table, symbols, versions, definitions, strings = (
         STUB_ADDRESS + offset for offset in offsets
     )
@@ -339,11 +372,12 @@ def _encode_headers() -> bytes:
             segment.pack(1, 5, 0, STUB_ADDRESS, STUB_ADDRESS, PAGE_SIZE, PAGE_SIZE, PAGE_SIZE),  # PT_LOAD
             segment.pack(2, 4, dynamic - STUB_ADDRESS, dynamic, dynamic, 112, 112, 8),  # PT_DYNAMIC
             *(struct.pack("<QQ", *tag) for tag in tags.items()),
-            struct.pack("<5I4x", 1, 2, 1, 0, 0),  # one bucket that holds symbol 1
+            struct.pack("<6I", 1, 3, 1, 0, 2, 0),  # one bucket that holds symbols 1 and 2
             struct.pack("<24xIBxHQQ", 1, 0x12, 1, STUB_ADDRESS + VDSO_OFFSET, 0),  # a global function
-            struct.pack("<HH4x", 0, 2),  # symbol 1 has version 2,
+            struct.pack("<IBxHQQ", 32, 0x12, 1, STUB_ADDRESS + _TIME_OF_DAY_OFFSET, 0),
+            struct.pack("<3H2x", 0, 2, 2),  # both have version 2,
             struct.pack("<4H5I", 1, 0, 2, 1, 0x3AE75F6, 20, 0, 22, 0),  # which is LINUX_2.6
-            b"\0__vdso_clock_gettime\0LINUX_2.6\0",
+            b"\0__vdso_clock_gettime\0LINUX_2.6\0__vdso_gettimeofday\0",
         ]
     )
 

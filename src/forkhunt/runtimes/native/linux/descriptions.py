@@ -41,6 +41,10 @@ class FileDescription:
         """Return the poll events that hold now."""
         return POLLIN | POLLOUT
 
+    def get_unread_size(self) -> int | None:
+        """Return what FIONREAD gives, or None if that is unsupported."""
+        return None
+
     def read(self, size: int) -> bytes | None:
         """Consume up to `size` bytes, or return None if that would block."""
         raise SystemCallError(errno.EINVAL)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.confinement import ARCH_SET_CPUID, IMAGE_DESCRIPTOR, MAP_FLAGS
 from forkhunt.runtimes.native.disk_file import DiskFile
-from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
+from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, LimitError
 from forkhunt.runtimes.native.linux.arguments import limit_size, to_int32
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import OpenFile
@@ -81,7 +81,7 @@ class Memory:
     def map_range(self, start: int, end: int, protection: int, image_offset: int | None = None) -> None:
         """Map zeros, or a private copy of the image from `image_offset`."""
         if not _is_client_range(start, end):
-            raise ClientError("mapped memory outside of its address range")
+            raise LimitError("mapped memory outside of its address range")
         self.mappings.remove_range(start, end)
         source = (MAP_FLAGS | mmap.MAP_ANONYMOUS, -1, 0)
         if image_offset is not None:

@@ -159,9 +159,9 @@ class Paths:
         self._volume.create(location.directory, location.name, file)
         return 0
 
-    def find_file(self, path: str) -> File:
+    def find_file(self, path: str, follows_symlink: bool = True) -> File:
         """Return the file at `path`."""
-        return self._resolve_path(_AT_FDCWD, path, follows_symlink=True).get_file()
+        return self._resolve_path(_AT_FDCWD, path, follows_symlink).get_file()
 
     def create_socket_file(self, path: str) -> File:
         """Create the file at `path` to which a socket binds."""

@@ -237,8 +237,8 @@ class Socket(Stream):
         """Return the struct sockaddr of the other end, or None without a connection."""
         return None if self.is_connecting or self.has_ended() else _encode_address(self.remote_address)
 
-    def get_source(self) -> Address | None:
-        """Return the address that recvfrom reports for the next read."""
+    def encode_source(self) -> bytes | None:
+        """Return the struct sockaddr that recvfrom reports for the next read."""
         return None
 
 
@@ -279,8 +279,8 @@ class DatagramSocket(Socket):
     def get_events(self) -> int:
         return POLLOUT | (POLLIN if self._datagrams else 0)
 
-    def get_source(self) -> Address | None:
-        return self._datagrams[0][0] if self._datagrams else None
+    def encode_source(self) -> bytes | None:
+        return _encode_address(self._datagrams[0][0]) if self._datagrams else None
 
     def peek(self, size: int) -> bytes | None:
         return self._datagrams[0][1][:size] if self._datagrams else None
@@ -501,7 +501,7 @@ class Sockets:
 
         def attempt() -> int | None:
             nonlocal received_size
-            offset, source = 0 if is_peek else received_size, target.get_source()
+            offset, source = 0 if is_peek else received_size, target.encode_source()
             # After a part of the bytes, a pending error does not fail this call.
             is_at_end = received_size and target.is_input_closed and not target.unread
             data = b"" if is_at_end else read(_MAX_DATAGRAM_SIZE if is_datagram else size - offset)
@@ -515,7 +515,7 @@ class Sockets:
                     return None
                 if is_unix:
                     target.take_error()  # Linux drops it here. TCP keeps it for the next call.
-            self._store_address(_encode_address(source), name_address, length_address)
+            self._store_address(source, name_address, length_address)
             if flags_address and total_size > size:
                 self._sandbox.write_uint32(flags_address, socket.MSG_TRUNC)
             return total_size if flags & socket.MSG_TRUNC else min(total_size, size)

@@ -46,6 +46,9 @@ class Stream(FileDescription):
     def _get_free_size(peer: "Stream") -> int:
         return _PIPE_CAPACITY - len(peer.unread)
 
+    def get_unread_size(self) -> int:
+        return len(self.unread)
+
     def peek(self, size: int) -> bytes | None:
         """Return what `read` would, without consuming it."""
         return bytes(self.unread[:size]) if self.unread or self.is_input_closed else None

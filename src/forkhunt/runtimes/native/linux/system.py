@@ -6,7 +6,6 @@ import struct
 from random import Random
 from typing import Final
 
-from forkhunt.runtimes.native.confinement import MEMORY_LIMIT
 from forkhunt.runtimes.native.linux.arguments import limit_size
 from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT
 from forkhunt.runtimes.native.sandbox import Sandbox
@@ -102,7 +101,8 @@ class System:
         return 0
 
     def sys_sysinfo(self, address: int, *_: int) -> int:
-        self._sandbox.write(address, struct.pack("<32xQQ32xH22xI4x", MEMORY_LIMIT, MEMORY_LIMIT, 1, 1))
+        size = self._sandbox.memory_limit
+        self._sandbox.write(address, struct.pack("<32xQQ32xH22xI4x", size, size, 1, 1))
         return 0
 
     def sys_uname(self, address: int, *_: int) -> int:

@@ -5,7 +5,12 @@ import errno
 from collections import defaultdict
 from typing import Final
 
-from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, ExitError, SystemCallError
+from forkhunt.runtimes.native.errors import (
+    DeniedCallError,
+    ExitError,
+    LimitError,
+    SystemCallError,
+)
 from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import PROCESS_ID, Thread, ThreadScheduler, WaitQueue
@@ -46,7 +51,7 @@ class Threads:
             raise DeniedCallError("a new process")
         scheduler, sandbox = self._scheduler, self._sandbox
         if len(scheduler.threads) >= _THREAD_LIMIT:
-            raise ClientError(f"exceeded the limit of {_THREAD_LIMIT} threads")
+            raise LimitError(f"exceeded the limit of {_THREAD_LIMIT} threads")
         if flags & _CLONE_SETTLS and not 0 <= tls < CLIENT_END:
             return -errno.EPERM
         self._last_id += 1

@@ -16,6 +16,8 @@ from forkhunt.runtimes.native.scheduler import ThreadScheduler
 from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOG_HEADER, LOG_LENGTH, LOG_OFFSET, LOGGED_OPTION_FLAG
 
 _unpack_log_header: Final = LOG_HEADER.unpack_from
+# FICLONE and FICLONERANGE.
+_CLONE_REQUESTS: Final = (0x40049409, 0x4020940D)
 _CHANGEABLE_FLAGS: Final = os.O_NONBLOCK | os.O_APPEND
 
 
@@ -194,12 +196,14 @@ class Transfers:
         if request == termios.FIONBIO:
             flags = os.O_NONBLOCK if self._sandbox.read_uint32(address) else 0
             return self._set_flags(description, os.O_NONBLOCK, flags)
-        if request == termios.FIONREAD and isinstance(description, Stream):
-            self._sandbox.write_uint32(address, len(description.unread))
+        if request == termios.FIONREAD and (size := description.get_unread_size()) is not None:
+            self._sandbox.write_uint32(address, size)
             return 0
         if request in (termios.FIOCLEX, termios.FIONCLEX):
             self._descriptors.set_close_on_exec(number, request == termios.FIOCLEX)
             return 0
+        if request & 0xFFFFFFFF in _CLONE_REQUESTS:
+            return -errno.EOPNOTSUPP  # As on ext4, which shares no blocks between files.
         # Requests of type 'T' are those of terminals, and no descriptor is one.
         if request >> 8 & 0xFF == ord("T"):
             return -errno.ENOTTY

@@ -1,0 +1,36 @@
+"""The resources that a daemon's description allows each of its processes (docs/native.md)."""
+
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from forkhunt.model.scenario import Record
+
+DEFAULT_MEMORY_MIB: Final = 2048
+DEFAULT_STEP_SECONDS: Final = 5
+# A process starts up in this much of its own clock. Computation takes no simulated time.
+STARTUP_MS: Final = 1000
+# If a wall clock is further ahead, the work of catching up with it can exceed any limit of a step.
+MAX_TESTED_SKEW_MS: Final = 60_000
+
+StepSeconds = Annotated[int, Meta(ge=DEFAULT_STEP_SECONDS, le=3600)]
+
+
+class Limits(Record):
+    """`step_seconds` limits the CPU time of a step, and in proportion its calls.
+
+    `startup_seconds` does so during start-up, if it is higher. Only with `memory_mib` is it the daemon's
+    failure to need more memory: the default is the simulator's limit.
+    """
+
+    memory_mib: Annotated[int, Meta(ge=16, le=1 << 20)] | None = None
+    step_seconds: StepSeconds = DEFAULT_STEP_SECONDS
+    startup_seconds: StepSeconds = DEFAULT_STEP_SECONDS
+
+    def get_memory_size(self) -> int:
+        """Return the limit in bytes."""
+        return (self.memory_mib or DEFAULT_MEMORY_MIB) << 20
+
+    def get_step_seconds(self, *, is_starting: bool) -> int:
+        """Return the limit of one step."""
+        return max(self.startup_seconds, self.step_seconds) if is_starting else self.step_seconds

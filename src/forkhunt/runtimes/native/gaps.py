@@ -1,0 +1,58 @@
+"""Tells a described daemon's own failure from one that the simulator's gaps or limits can have caused.
+
+The latter becomes an error that blames no client (journal/bugs/simulator-gaps.md).
+"""
+
+import errno
+import re
+from typing import Final
+
+from forkhunt.model.limits import MAX_TESTED_SKEW_MS, Limits
+from forkhunt.runtimes.interface import ClockSkewError, HostLimitError, StepError
+from forkhunt.runtimes.native.errors import (
+    ClientError,
+    LimitError,
+    MemoryLimitError,
+    StepLimitError,
+    UnsupportedError,
+)
+from forkhunt.runtimes.native.process import Process
+
+_MISSING_SYSTEM_FILE: Final = re.compile(
+    r"^(?=.*(?:no such file|ENOENT)).*?(?<![\w/.])(/(?:proc|sys)/[\w/.-]+)", re.IGNORECASE | re.MULTILINE
+)
+
+
+def attribute_limit(
+    error: LimitError, limits: Limits, *, is_starting: bool, is_new_node: bool, skew_ms: int
+) -> ClientError | StepError:
+    """Return `error` with the name of its limit, as the daemon's failure or as an error that blames nobody.
+
+    A node that `is_new_node` has had no earlier run and no value, so no fault explains a slow start.
+    """
+    if isinstance(error, MemoryLimitError):
+        if limits.memory_mib is None:
+            return UnsupportedError(f"{error}; raise daemon.limits.memory_mib")
+        return ClientError(f"{error} (daemon.limits.memory_mib)")
+    if not isinstance(error, StepLimitError):
+        return UnsupportedError(f"{error}, which is a limit of the simulator")
+    key = "startup_seconds" if is_starting else "step_seconds"
+    limit = f"daemon.limits.{key} = {limits.get_step_seconds(is_starting=is_starting)}"
+    if skew_ms > MAX_TESTED_SKEW_MS:
+        return ClockSkewError(
+            f"a step exceeded {limit} with a clock that is {skew_ms} ms ahead, which can be the work of "
+            "catching up; lower the skew or raise the limit"
+        )
+    if is_starting and is_new_node:
+        return HostLimitError(f"start-up exceeded {limit}; raise it")
+    return ClientError(f"{error}\nlimit: {limit}")
+
+
+def find_gap(error: ClientError, process: Process, fatal_text: str) -> UnsupportedError | None:
+    """Return the gap that can have caused `error` of `process`, whose log ends with `fatal_text`."""
+    if refusal := process.refusals.find_cause(process.call_count, fatal_text):
+        code_name = errno.errorcode[refusal.code]
+        return UnsupportedError(f"{error}, after the simulator refused {refusal.name} with {code_name}")
+    if match := _MISSING_SYSTEM_FILE.search(fatal_text):
+        return UnsupportedError(f"{error}, because the simulator lacks {match[1]}; add it to daemon.files")
+    return None

@@ -1,0 +1,91 @@
+"""The search on a daemon whose runs cost more than its fixed limits allow."""
+
+from pathlib import Path
+
+import pytest
+from described_programs import DescribedRun
+from msgspec import structs
+from program_builds import PROGRAMS
+
+from forkhunt.engine.local import LocalEngine
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.unit import SearchUnit
+from forkhunt.model.scenario import Crash, Match, Pause, Skew
+from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.runtimes.work_clock import WorkBudget
+
+OPTIONS = SearchOptions(node_counts=(3,), node_count_weights=(1,), heights=2)
+# Each call is 5 units of work.
+CALL_COUNT = 20_000
+LIMIT = 50_000
+
+
+@pytest.fixture(autouse=True)
+def lower_limits(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_RUN_WORK", LIMIT)
+    monkeypatch.setattr(tuning, "MAX_OVERRUN_WORK", LIMIT)
+
+
+def run_daemon(directory: Path, arguments: str) -> DescribedRun:
+    return DescribedRun(directory, arguments, source=PROGRAMS / "gaps.c")
+
+
+def create_unit(run: DescribedRun) -> SearchUnit:
+    return SearchUnit(ExploreRequest(seed=0, event_budget=1, options=OPTIONS), RunCounter(run.simulator))
+
+
+def test_the_limit_of_a_run_starts_after_start_up(tmp_path):
+    run = run_daemon(tmp_path, f"start_slowly {CALL_COUNT}")
+    budget = WorkBudget(LIMIT)
+    assert run.simulator.run(run.scenario, work_limit=LIMIT).ending == "finished"
+    assert budget.spent > 4 * LIMIT
+    assert run.simulator.run(run.scenario, work_limit=1).ending == "stopped"
+
+
+@pytest.mark.parametrize("mode", ["start_slowly", "work"])
+def test_a_costly_run_keeps_its_faults_and_heights(tmp_path, mode):
+    run = run_daemon(tmp_path, f"{mode} {CALL_COUNT}")
+    rules = Pause(at=Match(time_ms=10), nodes=(0,), duration_ms=1), Crash(at=Match(time_ms=2200), nodes=(0,))
+    scenario = structs.replace(run.scenario, heights=4, rules=rules)
+    trial = create_unit(run).run_scenario(scenario)
+    assert (trial.scenario, trial.result.fired_rules) == (scenario, {0, 1})
+
+
+def test_a_shortened_run_keeps_a_fault_and_counts_the_others(tmp_path, monkeypatch):
+    monkeypatch.setattr(tuning, "RUN_WORK_FACTOR", 0)
+    run = run_daemon(tmp_path, f"work {CALL_COUNT}")
+    early, late = Pause(at=Match(time_ms=1800), nodes=(0,)), Crash(at=Match(5, type="finalize"), nodes=(0,))
+    unit = create_unit(run)
+    trial = unit.run_scenario(structs.replace(run.scenario, heights=6, rules=(early, late)))
+    unit.counter.add_run(*trial, is_unique=True)
+    statistics = unit.counter.create_statistics()
+    assert (statistics.fired_counts, statistics.unfired_counts) == ({"pause": 1}, {"crash": 1})
+    assert statistics.unfired_scenario_count == 0
+
+
+def test_a_fault_whose_trigger_never_comes_is_counted(tmp_path):
+    run = run_daemon(tmp_path, "work 0")
+    unit = create_unit(run)
+    scenario = structs.replace(run.scenario, rules=(Crash(at=Match(time_ms=60_000), nodes=(0,)),))
+    unit.counter.add_run(*unit.run_scenario(scenario), is_unique=True)
+    statistics = unit.counter.create_statistics()
+    assert (statistics.unfired_counts, statistics.unfired_scenario_count) == ({"crash": 1}, 1)
+
+
+def test_the_search_reduces_a_skew_with_which_a_daemon_cannot_catch_up(tmp_path):
+    run = run_daemon(tmp_path, "catch_up")
+    unit = create_unit(run)
+    skew = Skew(at=Match(time_ms=1200), nodes=(0,), offset_ms=3_600_000)
+    trial = unit.run_scenario(structs.replace(run.scenario, rules=(skew,)))
+    assert trial.scenario.rules == (structs.replace(skew, offset_ms=60_000),)
+    assert (trial.result.ending, trial.result.failures) == ("finished", ())
+    assert unit.counter.create_statistics().unfired_counts == {"skew": 1}
+
+
+def test_a_unit_has_several_costly_runs_whether_or_not_it_measures_one(tmp_path):
+    engine = LocalEngine(run_daemon(tmp_path, f"start_slowly {CALL_COUNT}").simulator)
+    request = ExploreRequest(seed=1, event_budget=1, options=OPTIONS)
+    first, second = engine.explore(request), engine.explore(request)
+    assert first == second
+    assert first.statistics.scenario_count > 1
