@@ -35,7 +35,6 @@ from forkhunt.model.campaign import CAMPAIGN_VERSION
 from forkhunt.model.errors import InputError
 from forkhunt.model.toml_writer import format_key, format_pairs
 
-DEFAULT_DURATION: Final = "2m"
 UNPATCHED_SUFFIX: Final = "-unpatched"
 COPY_SUFFIX: Final = "-copy"
 
@@ -234,7 +233,7 @@ def _format_campaign(
 ) -> str:
     protocol = recipe.protocol or protocol
     lines = format_pairs(
-        {"version": CAMPAIGN_VERSION, "protocol": protocol, "duration": DEFAULT_DURATION, "seed": 0}
+        {"version": CAMPAIGN_VERSION, "protocol": protocol, "duration": recipe.duration, "seed": 0}
     )
     for name, build in builds.items():
         table = {"path": build.path.name, "runtime": build.runtime}

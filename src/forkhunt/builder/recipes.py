@@ -40,8 +40,9 @@ class ClientRecipe(Record):
     toolchain: str
     commands: dict[str, str]
     upstream_directory: str | None = None
-    # Only for a release: the value of $RELEASE in `commands`, and the build's own `daemon` table.
+    # Only for a release: the value of $RELEASE in `commands`.
     version: str | None = None
+    # The keys of the build's own `daemon` table.
     daemon: str = ""
 
 
@@ -71,13 +72,15 @@ class Demo(Record):
 class Recipe(Record):
     """The clients of one protocol, by client name. A recipe file has either `clients` or `release`.
 
-    `campaign` has further tables for the campaign file. `protocol` is its plug-in, if not the recipe's name.
+    `campaign` has further tables for the campaign file, which has `duration`. `protocol` is its plug-in, if
+    not the recipe's name.
     """
 
     clients: dict[str, ClientRecipe] = {}
     release: ReleaseRecipe | None = None
     protocol: str | None = None
     campaign: str = ""
+    duration: str = "2m"
     demo: Demo = Demo()
 
 

@@ -29,7 +29,7 @@ BOOT_ID_PATH: Final = Path("/proc/sys/kernel/random/boot_id")
 
 # Variables such as CFLAGS or RUSTFLAGS would change a build, so only these reach a compiler.
 _INHERITED_VARIABLE: Final = re.compile(
-    r"HOME|TMPDIR|LD_LIBRARY_PATH|\w*_?PROXY|SSL_CERT_\w+|CARGO_HTTP_\w+", re.IGNORECASE
+    r"HOME|TMPDIR|LD_LIBRARY_PATH|\w*_?PROXY|SSL_CERT_\w+|CARGO_HTTP_\w+|NODE_EXTRA_CA_CERTS", re.IGNORECASE
 )
 
 

@@ -1,0 +1,1 @@
+"""Ethereum consensus clients, as described daemons (docs/ethereum.md)."""

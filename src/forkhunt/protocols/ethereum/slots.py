@@ -1,0 +1,95 @@
+"""Faults at slots and epochs. Finality comes two epochs late, so a height cannot trigger them in time."""
+
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.model.events import get_trigger
+from forkhunt.model.groups import shuffle_nodes, sort_nodes
+from forkhunt.model.scenario import (
+    POWER_LOSSES,
+    Crash,
+    Match,
+    Nodes,
+    Partition,
+    Pause,
+    Rule,
+    Scenario,
+    Skew,
+    Submit,
+)
+
+# In simulated milliseconds, with the recipe's `time_scale`.
+SLOT_MS: Final = 100
+SLOTS_PER_EPOCH: Final = 8
+EPOCH_DURATION_MS: Final = SLOTS_PER_EPOCH * SLOT_MS
+GENESIS_MS: Final = 2 * SLOT_MS
+# The proposal, the attestations and their aggregation are due this long after the start of a slot.
+_DUTY_OFFSETS_MS: Final = (0, SLOT_MS // 3, 2 * SLOT_MS // 3)
+# Just before a duty, and after it but before its message has spread.
+_DUTY_SHIFTS_MS: Final = (-5, 1, 3)
+# Within a slot, across an epoch boundary, and long enough for each side to justify and finalize.
+_DURATIONS_MS: Final = (SLOT_MS // 3, SLOT_MS, 3 * SLOT_MS, EPOCH_DURATION_MS, 4 * EPOCH_DURATION_MS)
+# The protocol assumes synchronized clocks: MAXIMUM_GOSSIP_CLOCK_DISPARITY, on the clients' clocks.
+_MAX_CLOCK_DIFFERENCE_MS: Final = 500
+
+
+def _draw_duty(random: Random, epoch: int) -> Match:
+    """Return a time around a duty in `epoch`, often in its first or last slot."""
+    slot = random.choice((0, SLOTS_PER_EPOCH - 1, *[random.randrange(SLOTS_PER_EPOCH)] * 2))
+    offset_ms = random.choice(_DUTY_OFFSETS_MS) + random.choice(_DUTY_SHIFTS_MS)
+    return Match(time_ms=GENESIS_MS + epoch * EPOCH_DURATION_MS + slot * SLOT_MS + offset_ms)
+
+
+def _create_outage(random: Random, at: Match, nodes: Nodes) -> Rule:
+    duration_ms = random.choice(_DURATIONS_MS)
+    if (kind := random.randrange(4)) == 0:
+        return Crash(at=at, nodes=nodes, down_ms=duration_ms, disk=random.choice((*POWER_LOSSES, "cache")))
+    if kind == 1:
+        return Pause(at=at, nodes=nodes, duration_ms=duration_ms)
+    # With "outbound", the nodes withhold their blocks and attestations.
+    return Partition(
+        at=at, nodes=nodes, direction="both" if kind == 2 else "outbound", duration_ms=duration_ms
+    )
+
+
+def generate_slot_fault(random: Random, scenario: Scenario) -> Rule:
+    """Return an outage of a proposer at its proposal, or of some nodes or one client's nodes at a duty."""
+    nodes = range(len(scenario.clients))
+    if random.randrange(3) == 0:
+        proposer = tuple(random.choices(nodes, [stake + 1 for stake in scenario.stakes]))
+        return _create_outage(
+            random, Match(event="proposal", senders=proposer, skip=random.randrange(4)), proposer
+        )
+    client = random.choice(scenario.clients)
+    group = [node for node in nodes if scenario.clients[node] == client]
+    if len(group) == len(nodes) or random.randrange(2):
+        group = shuffle_nodes(random, nodes)[: random.randint(1, max(1, len(nodes) // 2))]
+    return _create_outage(random, _draw_duty(random, random.randint(0, scenario.heights)), sort_nodes(group))
+
+
+def waits_for_height(rule: Rule) -> bool:
+    """Test whether a height triggers `rule`, and no event of an earlier run."""
+    return rule.at.height is not None and get_trigger(rule.at) is None
+
+
+def move_rules_to_slots(random: Random, scenario: Scenario) -> Scenario:
+    """Return `scenario` with a time in epoch H - 1 or H for each rule that waits for a height H.
+
+    It has no transactions, and its clocks stay within the protocol's assumption.
+    """
+    rules, skew_count = [], sum(isinstance(rule, Skew) for rule in scenario.rules)
+    for rule in scenario.rules:
+        if waits_for_height(rule):
+            epoch = max(0, min(rule.at.height or 0, scenario.heights) - random.randrange(2))
+            time_ms, output_type = _draw_duty(random, epoch).time_ms, rule.at.type
+            output_type = None if output_type == "finalize" else output_type
+            at = structs.replace(rule.at, height=None, round=None, type=output_type, time_ms=time_ms)
+            rule = structs.replace(rule, at=at)
+        if isinstance(rule, Skew):
+            limit_ms = _MAX_CLOCK_DIFFERENCE_MS // (2 * skew_count)
+            rule = structs.replace(rule, offset_ms=max(-limit_ms, min(rule.offset_ms, limit_ms)))
+        if not isinstance(rule, Submit):
+            rules.append(rule)
+    return structs.replace(scenario, rules=tuple(rules))
