@@ -14,7 +14,8 @@ from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.result import RunResult
 
-_SINGLE_NODE_PROBABILITY: Final = 0.15
+# A run of one node costs a tenth of an ordinary one.
+_SINGLE_NODE_PROBABILITY: Final = 0.3
 
 
 class DaemonGenerator:
@@ -24,6 +25,7 @@ class DaemonGenerator:
         self._generator, self._random, self._protocol = generator, generator.random, generator.protocol
         self._has_rounds = {"round", "prevote", "precommit"} <= set(event_names)
         self._faults: EventFaultGenerator | None = None
+        self._first_faults: EventFaultGenerator
         self._remaining_count = 0
         # Of the current series.
         self._has_workload = self._is_single_node = False
@@ -31,7 +33,10 @@ class DaemonGenerator:
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
         """Make `scenario` the one to extend, unless it stalled, failed or forked: so would its extensions."""
         if result.events and result.ending == "finished" and not (result.divergences or result.failures):
-            self._faults = EventFaultGenerator(self._random, self._protocol, scenario, result)
+            faults = EventFaultGenerator(self._random, self._protocol, scenario, result)
+            if self._faults is None:
+                self._first_faults = faults
+            self._faults = faults
 
     def generate_scenario(self) -> Scenario:
         """Return the next scenario of the current series, or the first of a new one."""
@@ -44,7 +49,8 @@ class DaemonGenerator:
         if self._has_workload and (self._is_single_node or random.random() < tuning.EVEN_PROBABILITY):
             if random.random() < tuning.OCCASIONAL_PROBABILITY:
                 return self._faults.add_requests(requests)
-            return self._faults.add_request_crash()
+            # Earlier faults make requests fail and runs longer, so half of these have none of them.
+            return random.choice((self._faults, self._first_faults)).add_request_crash()
         if self._has_rounds and random.random() < tuning.EVEN_PROBABILITY:
             return self._faults.add_earlier_crash()
         # Planned rounds already change the quorum.
@@ -93,7 +99,7 @@ class DaemonGenerator:
     def _start_single_node(self) -> Scenario:
         """A single node is its own quorum, so no other node's disk can make up for a late sync."""
         random, protocol = self._random, self._protocol
-        self._remaining_count = random.randint(3, 7)
+        self._remaining_count = random.randint(5, 15)
         scenario = create_cluster(random, protocol, 1, 3)
         scenario = structs.replace(scenario, clients=(random.choice(self._generator.names),), stakes=(1,))
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))

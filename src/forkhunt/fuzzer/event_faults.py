@@ -135,6 +135,10 @@ class EventFaultGenerator:
         kinds = Counter(_get_kind(events[0]) for events in effects.values())
         weights = [kinds[_get_kind(events[0])] ** -0.5 for events in effects.values()]
         event = random.choice(random.choices(list(effects.values()), weights)[0])
+        # At a reply, a daemon has promised the most, and can have made the least durable.
+        replies = [item for items in effects.values() for item in items if item.name.startswith(REPLY_PREFIX)]
+        if replies and random.randrange(4) == 0:
+            event = random.choice(_choose_group(random, replies, _get_kind))
         scenario = self._add_crash_at(event)
         others = sort_nodes(set(range(len(scenario.clients))) - {event.node})
         if others and random.random() < (1 / 2 if event.name.startswith(REPLY_PREFIX) else 1 / 8):

@@ -26,7 +26,8 @@ _TRIAL_COUNT: Final = 4
 _DEFAULT_TRIAL_COUNT: Final = 2
 # A request can need the effect of another, so one that has failed is repeated after each of the others.
 _MAX_REPEATED_COUNT: Final = 4
-_START_HEIGHT: Final = 2
+_START: Final = Match(type="finalize")
+_HEIGHTS: Final = 3
 
 
 class _Subject(NamedTuple):
@@ -48,7 +49,7 @@ class _RequestTrials:
 
     def _create_scenario(self, client: str, trial: int) -> Scenario:
         protocol = self._simulator.protocol
-        scenario = create_cluster(Random(trial), protocol, self._node_count, _START_HEIGHT + 1)
+        scenario = create_cluster(Random(trial), protocol, self._node_count, _HEIGHTS)
         return structs.replace(
             scenario,
             clients=(client,) * self._node_count,
@@ -67,7 +68,7 @@ class _RequestTrials:
             checks.extend(list_checks(run.memory))
             return result
 
-        rules = tuple(Submit(at=Match(_START_HEIGHT), node=node, transaction=item) for node, item in requests)
+        rules = tuple(Submit(at=_START, node=node, transaction=item) for node, item in requests)
         result = self._simulator.run(structs.replace(scenario, rules=rules), observers=[read_checks])
         outcomes: list[tuple[tuple[str, ...], bool, str]] = [
             ((name,), prefix == REPLY_PREFIX, event.detail)

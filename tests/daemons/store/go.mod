@@ -1,0 +1,3 @@
+module forkhunt/store
+
+go 1.26
