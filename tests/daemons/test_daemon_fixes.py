@@ -131,7 +131,6 @@ def test_rare_bug_that_no_restart_shows_is_not_fixed(load_daemons, macros, frequ
     assert result.reproduction or result.candidates or result.inconclusive_reasons
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a protocol may halt while a clock is wrong")
 def test_halt_that_all_daemons_share_after_a_clock_skew_blocks(load_daemons):
     bug = "FAULT=pause() FREQUENT_BUG"
     engine = load_daemons("chain_bugs", bug, f"RELEASE=2 {bug}")

@@ -11,6 +11,7 @@ from forkhunt.engine.bundles import create_bundle
 from forkhunt.engine.local import LocalEngine
 from forkhunt.explain.analysis import explain_bundle, format_explanation
 from forkhunt.explain.outcome import format_result
+from forkhunt.explain.wording import format_stored_values
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
@@ -86,6 +87,23 @@ def test_a_value_that_differs_without_faults_is_a_blocking_report_and_no_candida
     if report:
         scenario = decode_scenario(report.scenario, cluster.simulator.protocol)
         assert is_report_reproduced(cluster.simulator, scenario, report)
+
+
+def test_self_disagreement_shows_both_values_and_the_requests(cluster):
+    cluster.write_campaign(daemon=f"{QUERY.replace('result.0.value', 'time')}\n{SUBMIT}")
+    cluster.run(Submit(transaction="key=value"), heights=1)
+    engine = LocalEngine(cluster.simulator)
+    (report,) = engine.run_scenarios([encode_scenario(cluster.scenario)], ()).reports
+    for message in report.message, engine.minimize_report(report).minimized_message:
+        first, second = re.findall(r"'([^']+)' on node \d", message)
+        assert first != second
+        assert "submit (POST /submit $transaction " in message
+        assert "query (GET /value?height=$height). This is a bug of the daemon, unless" in message
+
+
+def test_stored_values_of_a_daemon_are_shown_as_text():
+    assert format_stored_values([b"0abbe078".hex(), b"1".hex()]) == ["'0abbe078'", "'1'"]
+    assert format_stored_values(["0abbe078", "31"]) == ["0abbe078", "31"]
 
 
 def test_a_scenario_selects_a_variant(cluster):

@@ -16,12 +16,16 @@ down_ms = {}
 
 
 def assert_blocking_report(gate, campaign, client, kinds):
-    """Assert that only `client` keeps `campaign` from `clean`, and return its first report of `kinds`."""
+    """Assert that only `client` keeps `campaign` from `clean`, and return its first report of `kinds`.
+
+    Only a majority contradicts a wrong vote that breaks no rule, so a deviation has `client` as a suspect.
+    """
     verdict = gate.assert_verdict(campaign, "incomplete")
     assert gate.list_findings(campaign) == {}
     reports = gate.list_blocking_reports(campaign)
-    assert {report["client"] for report in reports} == {client}, (reports, verdict)
-    matches = [report for report in reports if report["kind"] in kinds]
+    assert all(client in (report["suspects"] or [report["client"]]) for report in reports), (reports, verdict)
+    is_undecided = kinds == {"deviation"}
+    matches = [report for report in reports if report["kind"] in kinds and (report["client"] or is_undecided)]
     assert matches, reports
     [reason] = (item for item in verdict["reasons"] if item["subject"] == matches[0]["id"])
     assert re.search(rf"\b{client}\b", reason["message"]), reason

@@ -11,7 +11,7 @@ from forkhunt.fuzzer.build_speed import measure_builds
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.runtimes.work_clock import charge_work
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.detection.stalls import attribute_stall
+from forkhunt.triage.detection.stall_attribution import attribute_stall
 
 
 def record_crash_models(monkeypatch) -> list[str]:

@@ -1,5 +1,7 @@
 """A stall that only go.etcd.io/raft has is reported, and its cause is the missing commit index in votes."""
 
+from pathlib import Path
+
 import pytest
 from msgspec import structs
 
@@ -21,3 +23,10 @@ def test_stall_names_go_unless_its_votes_carry_the_commit_index(build_clients, l
     patched = load_engine(build_clients(protocol="raft", patches=[RELEASES / "commit-in-votes.patch"]))
     result = patched.simulator.run(scenario)
     assert (result.ending, result.fired_rules) == ("finished", {0, 1, 2})
+
+
+def test_stall_that_needs_both_builds_names_the_one_that_stalls_alone(build_clients, load_engine):
+    scenario = load_scenario(Path(__file__).with_name("removed-leader-and-crash.toml"))
+    engine = load_engine(build_clients(protocol="raft"))
+    (report,) = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    assert (report.culprits, report.blame, report.is_blocking) == (("go",), "substitution", True)

@@ -11,16 +11,16 @@ from forkhunt.engine.local import LocalEngine
 from forkhunt.files.loading import load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
-from forkhunt.model.protocol import StalledState
-from forkhunt.model.scenario import Delay, Drop, Inject, Match, Network, Scenario, Submit
+from forkhunt.model.protocol import StalledState, Wire
+from forkhunt.model.scenario import Delay, Drop, Inject, Match, Network, Scenario, Skew, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.nerova.wire.codec import PREVOTE
 from forkhunt.protocols.nerova.wire.schema import MAX_ROUND
 from forkhunt.protocols.raft import commands
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.triage.detection import stalls
-from forkhunt.triage.detection.stalls import attribute_stall
+from forkhunt.triage.detection import stall_attribution
+from forkhunt.triage.detection.stall_attribution import attribute_stall
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
@@ -122,22 +122,14 @@ def test_split_rounds_block_without_a_faulty_node():
 )
 def test_raft_allows_a_stall_only_after_a_change_of_membership(command, expected):
     scenario = structs.replace(SCENARIO, protocol="raft", byzantine=(), rules=(Submit(transaction=command),))
-    state = StalledState({0: 1}, {0: 1}, (1,) * 4)
-    assert load_protocol("raft").is_stall_allowed(scenario, state) == expected
+    state, protocol = StalledState({0: 1, 1: 2}, {0: 1, 1: 1}, (1,) * 4), load_protocol("raft")
+    assert protocol.is_stall_allowed(scenario, state) == expected
+    # These nodes agree on the membership.
+    assert not protocol.is_stall_allowed(scenario, state._replace(heights={0: 2, 1: 2}))
 
 
 @pytest.mark.parametrize(
-    "command",
-    [
-        commands.Propose(),
-        pytest.param(
-            commands.Change(0, "absent"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="correct libraries can halt after a change"
-            ),
-        ),
-    ],
-    ids=["proposal", "change"],
+    "command", [commands.Propose(), commands.Change(0, "absent")], ids=["proposal", "change"]
 )
 def test_shared_halt_of_raft_after_two_commands_blocks(monkeypatch, command):
     """A halt after one command would block as that of a default cluster."""
@@ -305,7 +297,7 @@ def test_rounds_that_a_fault_fails_do_not_count():
 
 def test_endless_rounds_block_beside_injected_votes_for_many_rounds(monkeypatch):
     # As for a livelock that needs the scenario's genesis.
-    monkeypatch.setattr(stalls, "_find_common_halt", lambda *_: None)
+    monkeypatch.setattr(stall_attribution, "_find_common_halt", lambda *_: None)
 
     def run_step(item):
         if item.kind != abi.TIMER:
@@ -316,7 +308,6 @@ def test_endless_rounds_block_beside_injected_votes_for_many_rounds(monkeypatch)
     assert list_blocking_clients(run_step, rules=INJECTED_VOTES) == ("a", "b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these votes can fail all rounds of a run")
 def test_endless_rounds_that_need_injected_votes_for_many_rounds_block():
     client = create_client(get_round=lambda item: item.time_ms // 20_000)
     assert list_blocking_clients(client, rules=INJECTED_VOTES) == ("a", "b")
@@ -341,19 +332,7 @@ def create_slow_network_client(end_ms=None):
     return run_step
 
 
-@pytest.mark.parametrize(
-    "latency_ms",
-    [
-        300,
-        2000,
-        pytest.param(
-            8000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="this latency can fail all rounds of a run"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("latency_ms", [300, 2000, 8000])
 def test_endless_rounds_that_need_a_slow_network_block(latency_ms):
     fields = {"network": Network(latency_ms), "byzantine": (), "rules": ()}
     assert list_blocking_clients(create_slow_network_client(), **fields) == ("a", "b")
@@ -362,3 +341,24 @@ def test_endless_rounds_that_need_a_slow_network_block(latency_ms):
 def test_rounds_that_latency_can_fail_do_not_count():
     fields = {"network": Network(4000), "byzantine": (), "rules": ()}
     assert list_blocking_clients(create_slow_network_client(end_ms=900_000), **fields) is None
+
+
+def test_rounds_that_a_long_latency_can_fail_do_not_count():
+    fields = {"network": Network(8000), "byzantine": (), "rules": ()}
+    assert list_blocking_clients(create_slow_network_client(end_ms=1_700_000), **fields) is None
+
+
+def test_rounds_that_many_injected_votes_can_fail_do_not_count():
+    client = create_client(get_round=lambda item: item.time_ms // 20_000, end_ms=4_400_000)
+    assert list_blocking_clients(client, rules=INJECTED_VOTES) is None
+
+
+@pytest.mark.parametrize(
+    ("offsets_ms", "expected"),
+    [((), False), ((5, 5), False), ((5, 0), True), ((-5, -5), True)],
+    ids=["no_skew", "equal", "unequal", "backward"],
+)
+def test_plug_in_allows_a_stall_by_default_only_with_wrong_clocks(offsets_ms, expected):
+    rules = tuple(Skew(nodes=(node, node + 2), offset_ms=offset) for node, offset in enumerate(offsets_ms))
+    state = StalledState({0: 1}, {0: 1}, (1,) * 4)
+    assert Wire.is_stall_allowed(Nerova(), structs.replace(SCENARIO, rules=rules), state) == expected

@@ -22,6 +22,7 @@ from forkhunt.triage.unit_result import observe_task
 
 PROTOCOL = load_protocol("nerova")
 HEIGHTS, HEIGHT_MS, VOTE_HEIGHT = 8, 100, 7
+CONFIRMATION = "detection.report_checks.confirm_deviation"
 MALFORMED_RECORD = b"\xff" * 8
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
@@ -93,6 +94,7 @@ def list_reports(engine, result):
     """Return the kind and the named clients of each report, after checking that it blocks and replays."""
     for report in result.reports:
         assert report.is_blocking
+        assert report.kind != "deviation" or report.symptom.subjects == ("c",)
         assert is_report_reproduced(engine.simulator, decode_scenario(report.scenario, PROTOCOL), report)
     return {(report.kind, *report.named_clients) for report in result.reports}
 
@@ -108,7 +110,9 @@ def test_vote_of_a_shadow_is_reported_although_the_run_diverges():
     with observe_task(engine.simulator) as builder:
         run_with_shadows(engine.simulator, create_scenario("abc", (0, "c vote 2"), (1, "b value 6")))
     assert [candidate.height for candidate in builder.hits.candidates] == [6]
-    assert {(report.kind, report.client) for report, _ in builder.sink.reports} == {("deviation", "c")}
+    assert {(report.kind, *report.symptom.subjects) for report, _ in builder.sink.reports} == {
+        ("deviation", "c")
+    }
 
 
 def test_other_value_of_a_shadow_is_stored_as_a_divergence_although_the_run_diverges():
@@ -191,13 +195,13 @@ def test_submitted_scenario_runs_on_every_build():
     ("clients", "bugs", "expected"),
     [
         ("aaa", [(0, "a failure 2"), (1, "c failure 4")], {("client_failure", "a"), ("client_failure", "c")}),
-        ("aaa", [(0, "a failure 4"), (0, "c vote 2")], {("client_failure", "a"), ("deviation", "c")}),
+        ("aaa", [(0, "a failure 4"), (0, "c vote 2")], {("client_failure", "a"), ("deviation", *"abcd")}),
         ("aaa", [(0, "c shadow_failure 2")], {("client_failure", "c")}),
-        ("aaa", [(0, "c shadow_vote 2")], {("deviation", "c")}),
-        ("aaa", [(0, "c shadow_omission 7")], {("deviation", "c")}),
-        ("aaa", [(0, "c shadow_halt 2")], {("deviation", "c")}),
+        ("aaa", [(0, "c shadow_vote 2")], {("deviation", *"abcd")}),
+        ("aaa", [(0, "c shadow_omission 7")], {("deviation", *"abcd")}),
+        ("aaa", [(0, "c shadow_halt 2")], {("deviation", *"abcd")}),
         ("aaa", [(0, "c halt 2")], {("lag", "c")}),
-        ("abcc", [(2, "c failure 2"), (3, "c halt 4")], {("client_failure", "c"), ("lag", "c")}),
+        ("abcc", [(2, "c failure 2"), (3, "c halt 4")], {("client_failure", "c"), ("lag", *"abcd")}),
     ],
 )
 def test_each_problem_of_a_scenario_gets_a_report(clients, bugs, expected):
@@ -219,7 +223,7 @@ def test_other_value_of_one_shadow_does_not_end_the_comparison_with_another():
     ]
 
 
-@pytest.mark.parametrize("function", ["sink.confirm_deviation", "duplicates.DuplicateFinder.match_hit"])
+@pytest.mark.parametrize("function", [CONFIRMATION, "duplicates.DuplicateFinder.match_hit"])
 def test_task_that_raises_still_has_its_observations(monkeypatch, function):
     engine = create_engine()
     failing, diverging = create_scenario("abc", (0, "a failure 2")), create_scenario("abc", (1, "b value 3"))
@@ -230,7 +234,7 @@ def test_task_that_raises_still_has_its_observations(monkeypatch, function):
     observations = engine.take_observations()
     assert [item.scenario for item in observations.candidates] == [encode_scenario(diverging)]
     assert [item.scenario for item in observations.reports] == [encode_scenario(failing)]
-    assert (encode_scenario(voting) in observations.hit_scenarios) == (function == "sink.confirm_deviation")
+    assert (encode_scenario(voting) in observations.hit_scenarios) == (function == CONFIRMATION)
 
 
 def test_stall_of_a_build_with_a_known_stall_is_stored_if_there_is_a_finding():
@@ -263,7 +267,7 @@ def test_problem_of_a_shadow_counts_although_its_node_has_a_crash_rule(bug, cras
     injection = structs.replace(scenario.rules[0], at=Match(time_ms=2 * HEIGHT_MS))
     crash = Crash(at=Match(crash_height, type="finalize"), nodes=(0,), down_ms=1)
     result = submit_scenario(engine, structs.replace(scenario, rules=(injection, crash)))
-    assert list_reports(engine, result) == {(kind, "c")}
+    assert list_reports(engine, result) == {(kind, *("abc" if kind == "deviation" else "c"))}
 
 
 def test_outputs_that_a_shadow_omits_have_one_identity():

@@ -8,12 +8,11 @@ from test_stall_reasons import CRASH, create_store, report_stalls
 
 from forkhunt.model import abi
 from forkhunt.model.finding import KnownReport
-from forkhunt.model.protocol import Wire
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage import tuning
-from forkhunt.triage.detection import stalls
+from forkhunt.triage.detection.stall_trials import StallTrials
 from forkhunt.triage.unit_result import observe_task
 
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
@@ -52,8 +51,8 @@ def test_halt_of_every_build_after_a_restart_blocks(nodes):
 def test_halt_that_needs_a_transaction_blocks_only_if_the_validators_are_known_to_stay(
     monkeypatch, weights, expected
 ):
-    # This is the rule for a plug-in that does not say which stalls it allows.
-    monkeypatch.setattr(Nerova, "is_stall_allowed", Wire.is_stall_allowed)
+    # This is the rule for a plug-in that allows every stall.
+    monkeypatch.setattr(Nerova, "is_stall_allowed", lambda *_: True)
     # The default cluster has twice the three nodes.
     run_client, has_transaction = create_client(100, weights), {}
 
@@ -89,18 +88,18 @@ def test_build_with_a_known_stall_is_still_the_reference_for_the_only_other_one(
         engine.simulator, (), [KnownReport("stall", "specific to a", "a", id="known")]
     ) as builder:
         builder.add_run(scenario, engine.simulator.run(scenario), is_unique=True)
-    assert list_named_clients(report for report, _ in builder.sink.reports) == [("a", "b")]
+    assert list_named_clients(report for report, _ in builder.sink.reports) == [("b",)]
 
 
 @pytest.mark.parametrize(
     ("stalling_trial", "expected"), [(tuning.REQUIRED_STALL_COUNT - 1, []), (999, [("a",)])]
 )
 def test_slow_builds_need_as_many_trials_as_fast_ones(monkeypatch, stalling_trial, expected):
-    is_finishing = stalls._StallTest.is_finishing
+    is_finishing = StallTrials.is_finishing
     monkeypatch.setattr(tuning, "STALL_TEST_WORK", 0)
     # The other builds stall too, but with only one timing.
     monkeypatch.setattr(
-        stalls._StallTest,
+        StallTrials,
         "is_finishing",
         lambda test, scenario: scenario.seed != stalling_trial and is_finishing(test, scenario),
     )
@@ -127,7 +126,7 @@ def create_transaction_client(outputs):
 
 @pytest.mark.parametrize("known_reports", [[], [KnownReport("stall", "specific to a", "a", id="known")]])
 def test_failure_of_the_only_other_build_does_not_excuse_a_halt(monkeypatch, known_reports):
-    monkeypatch.setattr(Nerova, "is_stall_allowed", Wire.is_stall_allowed)
+    monkeypatch.setattr(Nerova, "is_stall_allowed", lambda *_: True)
     scripts = {"a": create_transaction_client([]), "b": create_transaction_client([b"\xff" * 8])}
     engine, _ = report_stalls(scripts, ("a", "a", "b"))
     rule = Submit(transaction=Transaction(steps=(BatchStep(amount=1),)))

@@ -96,9 +96,11 @@ def test_halt_after_a_wipe_does_not_block():
 
 @pytest.mark.parametrize(
     ("stalling", "finishing", "expected"),
-    [("a", "bc", ["a"]), ("a", "b", ["ab"]), ("ab", "c", ["abc"]), ("ab", "cde", ["a", "b"])],
+    [("a", "bc", ["a"]), ("a", "b", ["a"]), ("ab", "c", ["a", "b"]), ("ab", "cde", ["a", "b"])],
 )
-def test_stall_under_faults_names_one_build_only_against_a_majority(stalling, finishing, expected):
+def test_stall_under_faults_names_the_builds_that_have_it_alone_whatever_their_number(
+    stalling, finishing, expected
+):
     scripts = {name: create_store(syncs=True, needs_file=name in stalling) for name in stalling + finishing}
     _, reports = report_stalls(scripts, ("a", "a", "b"), Crash(at=CRASH.at, nodes=CRASH.nodes, disk="wipe"))
     assert [(report.named_clients, report.is_blocking) for report in reports] == [

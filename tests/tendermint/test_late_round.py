@@ -4,7 +4,8 @@ import lzma
 from pathlib import Path
 
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.triage.detection.stalls import attribute_stall, is_stalled
+from forkhunt.triage.detection.stall_attribution import attribute_stall
+from forkhunt.triage.detection.stalls import is_stalled
 
 SCENARIO = Path(__file__).parent / "scenarios/late-round.json.xz"
 

@@ -193,5 +193,5 @@ def test_fork_without_evidence_is_not_merged_by_its_rule_into_one_with_evidence(
 
 @pytest.mark.parametrize(("atom_rank", "expected"), [(-4, True), (-5, False)])
 def test_unverified_form_with_hundreds_of_atoms_is_not_merged(atom_rank, expected):
-    cause = create_inside_cause({}, isolation=(*UNVERIFIED, 0, 0, 0, 0, atom_rank, 0))
+    cause = create_inside_cause({}, isolation=(*UNVERIFIED, 0, 0, 0, 0, atom_rank))
     assert can_represent(create_inside_cause({}), cause) == expected

@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 from test_causes import analyze_witness, create_submissions, find_candidates, load_witness, match_scenario
 
-from forkhunt.explain.wording import MAX_SUMMARY_LENGTH, format_summary
+from forkhunt.explain.wording import MAX_DETAIL_LENGTH, format_summary
 from forkhunt.fuzzer.steering import choose_retry
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario_codec import encode_scenario
@@ -69,11 +69,12 @@ def test_wrong_write_is_blamed_on_the_build_that_wrote_it(engine):
     assert "ledger_write_snapshot" in [location.function for location in cause.locations[:3]]
 
 
-def test_summary_fits_one_line(engine):
+def test_summary_shortens_only_its_detail(engine):
     cause = analyze_witness(engine, "expiry-signed").cause
     long_location = structs.replace(cause.locations[0], function="f" * 300)
-    summary = format_summary(structs.replace(cause, clients=("c" * 300,), locations=(long_location,)))
-    assert len(summary) == MAX_SUMMARY_LENGTH
+    summary = format_summary(structs.replace(cause, clients=("c" * 64,), locations=(long_location,)))
+    statement = format_summary(cause).partition(": ")[2].rpartition(" (")[0]
+    assert summary == f"{'c' * 64}: {statement} ({'f' * (MAX_DETAIL_LENGTH - 3)}...)"
 
 
 def test_two_known_bugs_in_one_block_are_a_duplicate(build_clients, load_engine):

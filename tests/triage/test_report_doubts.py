@@ -459,7 +459,6 @@ def test_changed_source_is_a_fix_only_beside_an_unchanged_target_that_is_no_susp
     assert ("c" in targets) == (is_target_changed or "c" in clients)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one hit does not show that a build is correct")
 def test_recheck_of_a_shipped_bug_names_only_the_release_that_keeps_it(load_builds, rebuild_client):
     faulty = load_builds("parent-id-reward")
     old = create_release_pair(rebuild_client(faulty["c"]), faulty)

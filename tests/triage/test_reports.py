@@ -25,7 +25,7 @@ from forkhunt.protocols.bft.forgery_generation import replace_proposal
 from forkhunt.protocols.nerova.inputs.genesis import NerovaGenesis
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.triage.detection import stalls
+from forkhunt.triage.detection import stall_attribution, stall_trials
 from forkhunt.triage.detection.deviation_checks import confirm_deviation, list_confirmed_deviations
 from forkhunt.triage.detection.reports import is_report_reproduced, list_stall_references
 from forkhunt.triage.detection.sink import ObservationSink
@@ -79,7 +79,10 @@ def submit_scenarios(engine, *scenarios):
 def test_broken_build_gets_a_blocking_report_with_a_smaller_scenario(load_patched, patch, scenario, kind):
     engine = load_patched(patch)
     reports = submit_scenarios(engine, scenario)
-    assert {(report.client, report.is_blocking) for report in reports} == {("c", True)}
+    # No safety rule forbids a vote for a block with a wrong parent, so only a majority contradicts it.
+    expected = ("c", "go", "rust") if kind == "deviation" else ("c",)
+    assert {(report.named_clients, report.is_blocking) for report in reports} == {(expected, True)}
+    assert {report.symptom.subjects for report in reports} == {("c",)}
     report = engine.minimize_report(next(report for report in reports if report.kind == kind))
     minimized = decode_scenario(report.minimized_scenario, engine.simulator.protocol)
     assert len(minimized.clients) < len(scenario.clients)
@@ -90,8 +93,12 @@ def test_each_form_of_a_report_has_its_own_message(load_patched):
     engine = load_patched("header-type-unset")
     (report,) = (report for report in submit_scenarios(engine, PLAIN) if report.kind == "stall")
     minimized = engine.minimize_report(report)
-    assert re.fullmatch(r"c stalls where another build finishes: .* of 4", minimized.message)
-    assert re.fullmatch(r"c stalls where another build finishes: .* of 1", minimized.minimized_message)
+    assert re.fullmatch(
+        r"c stalls where another build finishes: .* of 4; c is at fault: .*", minimized.message
+    )
+    assert re.fullmatch(
+        r"c stalls where another build finishes: .* of 1; c is at fault: .*", minimized.minimized_message
+    )
 
 
 def test_stall_of_the_protocol_does_not_block(load_engine, clean_builds):
@@ -154,7 +161,7 @@ def test_rerun_finds_a_deviation_of_a_renamed_and_rebuilt_client(load_patched):
     digests = {"go": "1", "old-c": "2", "rust": "3"}
     request = RerunRequest((encode_scenario(scenario),), digests, has_shadows=True)
     reports = load_patched("parent-unchecked").rerun(request).reports
-    assert {(report.kind, report.client) for report in reports} >= {("deviation", "c")}
+    assert {(report.kind, *report.symptom.subjects) for report in reports} >= {("deviation", "c")}
 
 
 def test_rewording_changes_the_message_but_not_the_key(load_patched, monkeypatch):
@@ -242,9 +249,9 @@ def test_failure_does_not_hide_a_deviation_in_its_run(build_clients, load_engine
     trap = Submit(at=Match(5), node=2, transaction=Transaction(steps=(BatchStep(amount=9173),)))
     scenario = structs.replace(WRONG_PARENT, heights=8, rules=(*WRONG_PARENT.rules, trap))
     reports = submit_scenarios(load_engine(build_clients(patches=patches)), scenario)
-    assert {(report.kind, report.client) for report in reports} == {
+    assert {(report.kind, *report.named_clients) for report in reports} == {
         ("client_failure", "c"),
-        ("deviation", "c"),
+        ("deviation", "c", "go", "rust"),
     }
 
 
@@ -361,12 +368,15 @@ def test_stall_that_any_build_has_with_some_seeds_names_nobody(clean_simulator, 
     simulator = copy(clean_simulator)
     simulator.run = run_scenario
     # Otherwise, trials with other latencies follow.
-    monkeypatch.setattr(stalls, "has_exact_shadows", lambda _: False)
+    monkeypatch.setattr(stall_trials, "has_exact_shadows", lambda _: False)
     scenario = structs.replace(PLAIN, rules=(Drop(duration_ms=100),))
-    assert stalls.attribute_stall(simulator, scenario, stalled)[:2] == ("unrecovered", ("c", "go", "rust"))
+    assert stall_attribution.attribute_stall(simulator, scenario, stalled)[:2] == (
+        "unrecovered",
+        ("c", "go", "rust"),
+    )
     # As if a default cluster recovered.
-    monkeypatch.setattr(stalls, "_find_missing_recovery", lambda *_: None)
-    assert stalls.attribute_stall(simulator, scenario, stalled)[:2] == ("protocol", ())
+    monkeypatch.setattr(stall_attribution, "_find_missing_recovery", lambda *_: None)
+    assert stall_attribution.attribute_stall(simulator, scenario, stalled)[:2] == ("protocol", ())
 
 
 def test_stall_is_located_by_the_earliest_difference_between_the_builds(load_patched):
@@ -380,7 +390,7 @@ def test_missing_recovery_of_one_build_names_only_that_build(build_clients, load
     simulator = load_engine(build_clients(patches=[patch])).simulator
     crash = Crash(at=Match(1, type="finalize"), nodes=(0, 2, 3), down_ms=1)
     scenario = structs.replace(PLAIN, clients=("rust", "c", "c", "go"), stakes=(1,) * 4, rules=(crash,))
-    assert stalls._find_missing_recovery(simulator, scenario)[:2] == ("specific", ("c",))
+    assert stall_attribution._find_missing_recovery(simulator, scenario)[:2] == ("specific", ("c",))
 
 
 def test_build_that_reports_no_finalization_has_no_violation(build_clients, load_engine):

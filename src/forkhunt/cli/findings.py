@@ -13,7 +13,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.text import format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
-from forkhunt.explain.wording import convert_cause, format_evidence
+from forkhunt.explain.wording import convert_cause, format_evidence, format_stored_values
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 
 app = typer.Typer()
@@ -54,7 +54,7 @@ def show_finding(
         return
     detail = client.get_finding(item, campaign)
     cause = convert_cause(detail.cause)
-    split = zip(detail.minimized.values, detail.minimized.clients, strict=False)
+    split = zip(format_stored_values(detail.minimized.values), detail.minimized.clients, strict=False)
     lines = [
         format_finding(detail.finding),
         *(f"  {line}" for line in format_evidence(detail.cause)),

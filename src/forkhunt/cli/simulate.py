@@ -77,10 +77,14 @@ def _triage_run(
     if result.divergences and simulator.protocol.has_connections:
         from forkhunt.explain.wording import format_self_disagreement
         from forkhunt.simulator.result import Hit
-        from forkhunt.triage.detection.self_disagreement import find_self_disagreement
+        from forkhunt.triage.detection.self_disagreement import (
+            find_self_disagreement,
+            list_described_requests,
+        )
 
         if evidence := find_self_disagreement(simulator, Hit(scenario, result, result.divergences[0])):
-            lines[0] = f"Self-disagreement: {format_self_disagreement(evidence)}. This run has:"
+            message = format_self_disagreement(evidence, list_described_requests(simulator, evidence))
+            lines[0] = f"Self-disagreement: {message}. This run has:"
     if bundle_path is None:
         return None
     from forkhunt.engine.bundles import create_bundle

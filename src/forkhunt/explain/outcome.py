@@ -1,10 +1,8 @@
 """The outcome of one simulated run or one minimization, as JSON and as text."""
 
-from collections.abc import Sequence
-from itertools import zip_longest
-from typing import Any, Final
+from typing import Any
 
-from forkhunt.explain.wording import convert_violation, format_evidence, format_violation
+from forkhunt.explain.wording import convert_violation, format_evidence, format_side_values, format_violation
 from forkhunt.files.bundle import Bundle
 from forkhunt.model.formatter import format_indexes, format_nodes
 from forkhunt.model.protocol import Protocol
@@ -14,9 +12,6 @@ from forkhunt.model.violation import EQUIVOCATION
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
-
-_SHOWN_TEXT_LENGTH: Final = 64
-_SHOWN_VALUE_SIZE: Final = 32
 
 
 def convert_result(result: RunResult, divergence: Divergence | None = None) -> dict[str, Any]:
@@ -95,10 +90,7 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
     """Return the lines that say who finalized what."""
     first = divergence.sides[0]
     lines = [f"Divergence at height {divergence.height}:"]
-    details = [side.detail for side in divergence.sides]
-    # A daemon's long value is compared by its hash, and its detail has the text.
-    shows_details = protocol.has_connections and len(set(details)) == len(details)
-    values = _abbreviate_values(details if shows_details else [side.value for side in divergence.sides])
+    values = format_side_values(divergence, is_daemon=protocol.has_connections)
     for side, value in zip(divergence.sides, values, strict=True):
         lines.append(f"  {value}  {', '.join(side.clients)}: {format_nodes(side.nodes)}")
     differences = set()
@@ -115,17 +107,6 @@ def format_divergence(divergence: Divergence, protocol: Protocol) -> list[str]:
             else [difference.label]
         )
     return [*lines, f"  Difference: {'; '.join(sorted(differences))}"]
-
-
-def _abbreviate_values(values: Sequence[bytes]) -> list[str]:
-    """Return `values` as text or else in hexadecimal, with long ones cut to where they first differ."""
-    offset = next((index for index, column in enumerate(zip_longest(*values)) if len(set(column)) > 1), 0)
-    is_text = all(value.isascii() and value.decode().strip().isprintable() for value in values)
-    size = _SHOWN_TEXT_LENGTH if is_text else _SHOWN_VALUE_SIZE
-    start = offset - offset % size
-    end = start + size
-    decode = (lambda part: repr(part.decode())) if is_text else bytes.hex
-    return ["..." * (start > 0) + decode(value[start:end]) + "..." * (len(value) > end) for value in values]
 
 
 def format_failures(result: RunResult) -> list[str]:

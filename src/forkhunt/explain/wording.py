@@ -2,15 +2,21 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+from itertools import zip_longest
 from typing import TYPE_CHECKING, Any, Final
 
 import msgspec
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, BehaviorKind, Deviation, ValueDifference
+from forkhunt.model.blame import Blame, BlameBasis, format_clients
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.formatter import format_nodes
+from forkhunt.model.requests import get_request
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.symptom import StallReason
 from forkhunt.model.triggers import Trigger
 from forkhunt.model.violation import EQUIVOCATION, NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
@@ -19,16 +25,27 @@ from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 if TYPE_CHECKING:
     from forkhunt.simulator.trace import TraceStep
     from forkhunt.triage.detection.reports import ObservedReport
-    from forkhunt.triage.detection.stalls import Stall, StallReason
+    from forkhunt.triage.detection.stalls import Stall
 
-MAX_SUMMARY_LENGTH: Final = 100
+MAX_DETAIL_LENGTH: Final = 80
+_SHOWN_TEXT_LENGTH: Final = 64
+_SHOWN_VALUE_SIZE: Final = 32
+_SHOWN_REQUEST_LENGTH: Final = 200
+_SHOWN_REQUEST_COUNT: Final = 3
 _PREDICATES: Final[dict[BehaviorKind, str]] = {
     "different_value": "finalizes {}",
     "unjustified_value": "finalizes without evidence on {}",
     "different_message": "sends a different {}",
     "unjustified_message": "sends an unjustified {}",
     "fork": "forks",
-    "mixed_fork": "agrees in a cluster of its own, but a mixed cluster forks",
+    "mixed_fork": "forks",
+}
+_BLAME_REASONS: Final[dict[BlameBasis, str]] = {
+    "broken_rule": "it breaks a safety rule",
+    "reference_model": "its value differs from that of the reference model",
+    "contradiction": "it finalizes two values for one height",
+    "failure": "it fails",
+    "substitution": "a cluster of only that build has the problem",
 }
 _STALL_REASONS: Final[dict[StallReason, str]] = {
     "protocol": "",
@@ -71,7 +88,7 @@ def format_trigger(trigger: Trigger) -> list[str]:
 
 
 def format_summary(cause: Cause) -> str:
-    """Describe `cause` in one line of at most `MAX_SUMMARY_LENGTH` characters."""
+    """Describe `cause` in one line. Only its last part, a function or the conditions, can be shortened."""
     predicate = (
         format_behavior(cause.behavior) if cause.is_fork else f"computes {format_labels(cause.behavior)}"
     )
@@ -83,9 +100,9 @@ def format_summary(cause: Cause) -> str:
         predicate = "writes its files differently, and diverges after a restart"
     conditions = cause.broken_rule.context if cause.broken_rule else format_trigger(cause.trigger)
     detail = cause.locations[0].function if cause.locations else "; ".join(conditions)
-    suffix = f" ({_shorten_text(detail, MAX_SUMMARY_LENGTH // 2)})" if detail else ""
-    statement = f"{' and '.join(cause.clients) or 'every build'}: {predicate}"
-    return _shorten_text(statement, MAX_SUMMARY_LENGTH - len(suffix)) + suffix
+    suffix = f" ({_shorten_text(detail, MAX_DETAIL_LENGTH)})" if detail else ""
+    statement = f"{format_clients(cause.clients, cause.blame) or 'every build'}: {predicate}"
+    return statement + suffix
 
 
 def _shorten_text(text: str, length: int) -> str:
@@ -104,13 +121,22 @@ def format_location(location: CauseLocation) -> str:
     return f"{location.client}: {location.function}{f' at {position}' if position else ''} ({note})"
 
 
+def format_blame(blame: Blame) -> str:
+    """Say which builds are at fault, and why."""
+    names = format_clients(blame.clients, blame.basis)
+    if blame.basis == "undecided":
+        return f"the evidence does not tell whether {names} is at fault"
+    return f"{'each of ' * (len(blame.clients) > 1)}{names} is at fault: {_BLAME_REASONS[blame.basis]}"
+
+
 def format_evidence(cause: Cause) -> list[str]:
-    """Return a line for each location of `cause`, and for a fork one on the stake that it needed."""
-    lines = list(map(format_location, cause.locations))
+    """Return lines on the blame and the locations of `cause`, and on the stake that a fork needed."""
+    lines = [format_blame(Blame(cause.blame, cause.clients))] if cause.blame else []
+    lines += map(format_location, cause.locations)
     if cause.stake_share is not None:
         names = " and ".join(cause.clients)
         lines.append(
-            f"Honest nodes of {names} hold {cause.stake_share:.0%} of the stake in the minimized fork."
+            f"The fork needs {names} on honest nodes with at most {cause.stake_share:.0%} of the stake."
         )
     return lines
 
@@ -149,11 +175,59 @@ def convert_violation(violation: Violation) -> dict[str, Any]:
     return structs.asdict(violation) | {"value": violation.value.hex()}
 
 
-def format_self_disagreement(evidence: SelfDisagreement) -> str:
-    """Describe `evidence`, and its two possible causes."""
+def _abbreviate_values(values: Sequence[bytes]) -> list[str]:
+    """Return `values` as text or else in hexadecimal, with long ones cut to where they first differ."""
+    offset = next((index for index, column in enumerate(zip_longest(*values)) if len(set(column)) > 1), 0)
+    is_text = all(map(_is_text, values))
+    size = _SHOWN_TEXT_LENGTH if is_text else _SHOWN_VALUE_SIZE
+    start = offset - offset % size
+    end = start + size
+    decode = (lambda part: repr(part.decode())) if is_text else bytes.hex
+    return ["..." * (start > 0) + decode(value[start:end]) + "..." * (len(value) > end) for value in values]
+
+
+def _is_text(value: bytes) -> bool:
+    return value.isascii() and value.decode().strip().isprintable()
+
+
+def format_side_values(divergence: Divergence, *, is_daemon: bool) -> list[str]:
+    """Return the value of each side of `divergence`, abbreviated."""
+    details = [side.detail for side in divergence.sides]
+    # A daemon's long value is compared by its hash, and its detail has the text.
+    shows_details = is_daemon and len(set(details)) == len(details)
+    return _abbreviate_values(details if shows_details else [side.value for side in divergence.sides])
+
+
+def format_stored_values(values: Sequence[str]) -> list[str]:
+    """Return the hexadecimal `values` of a `Reproduction` in full, and as quoted text if all are text."""
+    decoded = list(map(bytes.fromhex, values))
+    return [repr(value.decode()) for value in decoded] if all(map(_is_text, decoded)) else list(values)
+
+
+def _format_requests(scenario: Scenario, described: Sequence[tuple[str, str]]) -> str:
+    """Name the requests of `scenario`, and then those of `described` that no rule sends."""
+    texts = {key: f" ({_shorten_text(text, _SHOWN_REQUEST_LENGTH)})" for key, text in described}
+    sent = []
+    for request in filter(None, map(get_request, scenario.rules)):
+        settings = "".join(f", {name} = {value!r}" for name, value in request.variables.items())
+        sent.append(f"{request.request}{texts.get(f'requests.{request.request}', '')}{settings}")
+    sent = list(dict.fromkeys(sent))
+    if omitted_count := len(sent[_SHOWN_REQUEST_COUNT:]):
+        sent[_SHOWN_REQUEST_COUNT:] = [f"{omitted_count} more"]
+    sent += ["submit" + texts["submit"]] if "submit" in texts else []
+    query = f" The values are replies to query{texts['query']}." if "query" in texts else ""
+    return f" Requests: {'; '.join(sent)}." * bool(sent) + query
+
+
+def format_self_disagreement(evidence: SelfDisagreement, requests: Sequence[tuple[str, str]]) -> str:
+    """Describe `evidence` and its possible causes. `requests` are as in `Report`."""
+    divergence = evidence.divergences[0]
+    values = zip(format_side_values(divergence, is_daemon=True), divergence.sides, strict=True)
     return (
-        f"{evidence.client} disagrees with itself at height {evidence.divergences[0].height}, "
-        "without faults: the described value is no function of the height, or the build is nondeterministic"
+        f"{evidence.client} disagrees with itself at height {divergence.height}, without faults: "
+        f"{' and '.join(f'{value} on {format_nodes(side.nodes)}' for value, side in values)}."
+        f"{_format_requests(evidence.scenario, requests)} This is a bug of the daemon, unless the described "
+        "value includes something that correct nodes need not share, such as a local time"
     )
 
 
@@ -168,7 +242,7 @@ def add_report_message(observed: ObservedReport) -> Report:
         case Finalization(node, client, height):
             message = f"{client} finalized two values at height {height} on node {node}"
         case Deviation(clients=clients, other_clients=(suspect, *others)) if len(clients) > 1 + len(others):
-            # The report names the minority, so its message starts with that.
+            # The report is about the minority, so its message starts with that.
             message = f"{suspect} differs from {' and '.join(clients)} at height {evidence.height}: "
             message += f"on the same inputs, it {format_minority_behavior(evidence.behavior)}"
             message += f", like {' and '.join(others)}" if others else ""
@@ -176,7 +250,7 @@ def add_report_message(observed: ObservedReport) -> Report:
             message = f"{client} {format_behavior(behavior)} at height {height}; "
             message += f"on the same inputs, {' and '.join(other_clients)} would not"
         case SelfDisagreement():
-            message = format_self_disagreement(evidence)
+            message = format_self_disagreement(evidence, report.requests)
         case ValueDifference(node=node, height=height, clients=clients, other_clients=other_clients):
             message = f"{' and '.join(clients)} finalized {format_labels(evidence.behavior)} at height "
             message += f"{height} on node {node}, unlike {' and '.join(other_clients)}; "
@@ -186,8 +260,10 @@ def add_report_message(observed: ObservedReport) -> Report:
             message = f"{' and '.join(groups)} finalized different values at height {height}"
         case _:
             message = _format_stall(evidence)
-    if report.suspects:
-        message += f"; the evidence does not tell whether {' or '.join(report.suspects)} is at fault"
+    # A violation, a failure or a contradiction is its own evidence.
+    is_comparison = report.kind in ("deviation", "value_difference", "stall", "lag")
+    if report.suspects or (report.blame and is_comparison):
+        message += f"; {format_blame(Blame(report.blame or 'undecided', report.named_clients))}"
     return structs.replace(report, message=message)
 
 
@@ -198,7 +274,11 @@ def _format_stall(stall: Stall) -> str:
     lowest = min(heights.values(), default=0)
     clients = sorted({stall.scenario.clients[node] for node, height in heights.items() if height == lowest})
     reason = _STALL_REASONS[stall.reason]
-    if stall.reason == "specific" and len(stall.suspects) == 1:
+    if (
+        stall.reason == "specific"
+        and len(stall.suspects) == 1
+        and stall.blame in ("substitution", "undecided")
+    ):
         reason = f"{stall.suspects[0]} stalls where another build finishes: "
     position = f"height {lowest} of {stall.scenario.heights}"
     return f"{reason}nodes of {', '.join(clients) or 'no client'} stopped at {position}"

@@ -125,6 +125,8 @@ class Description(Record):
     variables: Annotated[dict[str, Variable], Meta(max_length=256)] = {}
     # Whether the daemon also runs as a cluster of one node.
     single_node: bool = False
+    # Whether correct nodes can halt for good in a state that faults have left, as without their quorum.
+    allow_stalls: bool = False
 
     def list_event_names(self) -> list[str]:
         """Return the events at which a rule can start: those of the log, and of each request."""

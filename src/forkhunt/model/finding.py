@@ -11,6 +11,7 @@ from forkhunt.model.blame import Blame, BlameBasis, format_clients
 from forkhunt.model.code_path import CodePath
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
 from forkhunt.model.failures import get_backtrace, list_failure_frames
+from forkhunt.model.isolation import InspectedRank, RuleRank
 from forkhunt.model.scenario import Record
 from forkhunt.model.symptom import ReportSymptom, decode_symptom
 from forkhunt.model.triggers import Trigger
@@ -84,12 +85,14 @@ class Cause(Record):
         return () if self.blame == "undecided" else self.clients
 
     def replace_blame(self, blame: Blame) -> Self:
-        """Return this cause with the builds of `blame`. If it is undecided, each location is only a hint."""
-        locations = self.locations
-        if not blame.culprits:
-            locations = tuple(structs.replace(item, confidence="low") for item in locations)
-        cause = structs.replace(self, clients=blame.clients, blame=blame.basis, locations=locations)
-        return cause.rename_clients({})
+        """Return this cause with the builds of `blame`."""
+        cause = structs.replace(self, clients=blame.clients, blame=blame.basis).rename_clients({})
+        return cause if blame.culprits else cause.lower_confidence()
+
+    def lower_confidence(self) -> Self:
+        """Return this cause with locations that only say where a build differs, which may be correct."""
+        locations = (structs.replace(item, confidence="low") for item in self.locations)
+        return structs.replace(self, locations=tuple(locations))
 
     def rename_clients(self, names: Mapping[str, str]) -> Self:
         """Return this cause with the client names that `names` maps its own to."""
@@ -109,24 +112,24 @@ class Cause(Record):
         return self.evidence is not None and self.evidence.is_exact
 
     @property
+    def inspected_rank(self) -> InspectedRank | None:
+        """The structure of `isolation`, if this cause has `evidence` and a minimized form."""
+        return InspectedRank(*self.isolation) if self.evidence and self.isolation else None
+
+    @property
+    def rule_rank(self) -> RuleRank | None:
+        """The structure of `isolation`, if this cause has only a broken rule."""
+        return RuleRank(*self.isolation) if len(self.isolation) == len(RuleRank._fields) else None
+
+    @property
     def is_isolated(self) -> bool:
         """Whether the mask of `evidence` removes every difference between the builds in the form."""
-        return self.evidence is not None and self.isolation[1:2] == (1,)
-
-    @property
-    def violation_count(self) -> int:
-        """The number of violations in the form of a fork that has `evidence`."""
-        return -sum(self.isolation[3:4])
-
-    @property
-    def is_large(self) -> bool:
-        """Whether a form that has `evidence` kept at least 512 atoms, and so reaches most rare code."""
-        return sum(self.isolation[6:7]) <= -5
+        return (rank := self.inspected_rank) is not None and bool(rank.is_isolated)
 
     @property
     def is_unverified(self) -> bool:
         """Whether the form is not isolated, and no exact intervention is shown to remove its divergence."""
-        return self.evidence is not None and self.isolation[:2] in ((0, 0), (-1, 0))
+        return (rank := self.inspected_rank) is not None and rank.proof < 1 and not rank.is_isolated
 
 
 class ReportForm(Record):
@@ -178,7 +181,8 @@ class Report(Record):
     `other_scenarios` have the symptom too, and the minimization tests them for its cause. `trigger` and
     `minimized_message` describe `minimized_scenario`. With `is_cause_incidental`, the interventions of
     `cause` are not shown to remove the report. `is_unexplained` and `code_path` are as in `ReportForm`.
-    One that `is_shadow_only` did not recur without shadows, or with its build on the node.
+    One that `is_shadow_only` did not recur without shadows, or with its build on the node. A
+    self-disagreement has the key and the text of the description's `requests` that its scenario sends.
     """
 
     kind: ReportKind
@@ -202,6 +206,7 @@ class Report(Record):
     is_unexplained: bool = False
     code_path: CodePath | None = None
     blame: BlameBasis | None = None
+    requests: tuple[tuple[str, str], ...] = ()
 
     @property
     def symptom(self) -> ReportSymptom:

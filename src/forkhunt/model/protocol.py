@@ -12,7 +12,8 @@ from msgspec import structs
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
-from forkhunt.model.scenario import Match, Nodes, Rule, Scenario
+from forkhunt.model.liveness import has_wrong_clocks
+from forkhunt.model.scenario import Match, Network, Nodes, Rule, Scenario
 from forkhunt.model.violation import NodeReplay, StepLog, Violation
 
 GenesisT = TypeVar("GenesisT")
@@ -171,8 +172,9 @@ class Wire(ABC):
         """Test whether correct clients can stay in `state` forever. Otherwise a lasting stall blocks.
 
         All faults of `scenario` have ended, and its faulty nodes were within the fault limit at every height.
+        By default, only a slow network or a wrong clock is an excuse. Triage then tries the stall without it.
         """
-        return True
+        return scenario.network.max_delay_ms > Network().max_delay_ms or has_wrong_clocks(scenario)
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         """Test whether the corrupt or injected `data` would pass for something that no honest node sent.

@@ -192,6 +192,18 @@ def _count_injected_rounds(run: Run, height: int) -> int:
     return len(np.unique(injected["round_number"][is_step])) + int(vote_counts.sum())
 
 
+def _read_vote_rounds(run: Run, heights: Mapping[int, int]) -> dict[int, int]:
+    """Return the round of each node's last vote above its height. A described daemon reports no state."""
+    records = run.memory.get_records()
+    is_sent = (records["kind"] == abi.SEND) & (records["input_type"] != state.NONE)
+    votes = records[is_sent & np.isin(records["type"], run.protocol.header_layout.vote_types)]
+    return {
+        node: round_number
+        for node, height, round_number in votes[["node", "height", "round_number"]].tolist()
+        if node in heights and not 0 < height <= heights[node]
+    }
+
+
 def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | None:
     """Return None if values differ, or the faulty nodes exceed the fault limit at some height."""
     memory, protocol = run.memory, run.protocol
@@ -206,6 +218,8 @@ def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | 
             return None
     highest_height = max(heights.values())
     rounds = {node: memory.nodes["round_number"].item(node) for node in heights}
+    if protocol.has_connections:
+        rounds |= _read_vote_rounds(run, heights)
     weights = changes[max(key for key in changes if key <= highest_height)]
     return StalledState(heights, rounds, weights, _count_injected_rounds(run, highest_height + 1))
 

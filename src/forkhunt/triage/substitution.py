@@ -47,7 +47,8 @@ def create_uniform_scenario(scenario: Scenario, client: str) -> Scenario:
     return replace_client(scenario, range(len(scenario.clients)), client)
 
 
-def _is_forking_alone(simulator: Simulator, scenario: Scenario, client: str, seed_count: int) -> bool:
+def is_diverging_alone(simulator: Simulator, scenario: Scenario, client: str, seed_count: int) -> bool:
+    """Test whether `scenario` diverges with `client` on every node, with one of `seed_count` seeds."""
     uniform = create_uniform_scenario(scenario, client)
     variants = (structs.replace(uniform, seed=scenario.seed ^ offset) for offset in range(seed_count))
     return any(
@@ -60,7 +61,9 @@ def find_forking_clients(simulator: Simulator, scenario: Scenario) -> tuple[str,
     """Return the clients that fork in `scenario` when every node runs them."""
     names = simulator.client_names
     return tuple(
-        name for name in names if _is_forking_alone(simulator, scenario, name, tuning.SUBSTITUTION_SEED_COUNT)
+        name
+        for name in names
+        if is_diverging_alone(simulator, scenario, name, tuning.SUBSTITUTION_SEED_COUNT)
     )
 
 
@@ -72,6 +75,6 @@ def has_exact_shadows(simulator: Simulator) -> bool:
 
 def is_faulty_client(simulator: Simulator, scenario: Scenario, client: str) -> bool:
     """Test whether `client`, which deviated, also forks alone in `scenario`. Exact shadows need no test."""
-    return has_exact_shadows(simulator) or _is_forking_alone(
+    return has_exact_shadows(simulator) or is_diverging_alone(
         simulator, scenario, client, tuning.SUBSTITUTION_SEED_COUNT
     )

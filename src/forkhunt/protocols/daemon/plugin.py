@@ -11,6 +11,7 @@ from forkhunt.model import segment
 from forkhunt.model.description import MAX_VARIANTS
 from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
+from forkhunt.model.liveness import MAX_FAULT_FREE_LATENCY_MS, has_wrong_clocks
 from forkhunt.model.protocol import (
     OTHER_DECISION,
     HeaderLayout,
@@ -18,11 +19,13 @@ from forkhunt.model.protocol import (
     PayloadFeatures,
     Protocol,
     SectorLayout,
+    StalledState,
 )
 from forkhunt.model.request_records import encode_request
 from forkhunt.model.requests import Request, get_request
 from forkhunt.model.scenario import Count, Match, Record, Scenario, Submit, add_rules
 from forkhunt.model.violation import LOST_WRITE, StepLog, Violation
+from forkhunt.protocols.bft.liveness import can_stay_stalled
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
@@ -36,6 +39,8 @@ _MAX_TRANSACTION_COUNT: Final = 8
 _FILE_HEADER_SIZE: Final = 17
 # Stakes can be up to 2^64-1, and real software accepts much less.
 _MAX_TOTAL_WEIGHT: Final = 1 << 48
+# A daemon has no last round.
+_ROUND_LIMIT: Final = 1 << 32
 _TYPE_NAMES: Final = {
     segment.SEGMENT_TYPE: "segment",
     **{code: f"log.votes[{index}]" for index, code in enumerate(segment.VOTE_TYPES)},
@@ -85,6 +90,9 @@ class DescribedProtocol(Protocol):
 
     def get_initial_weights(self, scenario: Scenario) -> Sequence[int]:
         return (1,) * len(scenario.clients)
+
+    def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        return scenario.network.max_delay_ms > MAX_FAULT_FREE_LATENCY_MS or has_wrong_clocks(scenario)
 
     def create_variables(self, index: int) -> dict[str, str]:
         """Return the template variables of node `index`, other than its stake. A subclass can add some."""
@@ -162,6 +170,9 @@ class DescribedBftProtocol(DescribedProtocol):
 
     def get_fault_limit(self, total_weight: int) -> int:
         return (total_weight - 1) // 3
+
+    def is_stall_allowed(self, scenario: Scenario, state: StalledState) -> bool:
+        return super().is_stall_allowed(scenario, state) or can_stay_stalled(scenario, state, _ROUND_LIMIT)
 
     def get_quorum(self, total_weight: int) -> int:
         return 2 * total_weight // 3 + 1

@@ -58,7 +58,10 @@ class Raft(Protocol):
         # Election timeouts do not grow, so a slow network can prevent every election.
         if scenario.network.max_delay_ms > genesis.TICK_MS:
             return True
-        # A node uses a membership once it has applied it, so a change can leave no electable voter.
+        # A node uses a membership once it has applied it, so nodes that differ in that can lack an electable
+        # voter. With equal applied entries, the voter with the most recent log can win.
+        if len(set(state.heights.values())) == 1:
+            return False
         submitted = (rule.transaction for _, rule in commands.list_submit_rules(scenario))
         return any(isinstance(command, commands.Change | commands.Joint) for command in submitted)
 

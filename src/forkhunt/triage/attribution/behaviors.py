@@ -10,12 +10,14 @@ from msgspec import structs
 
 from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.finding import Cause
+from forkhunt.model.formatter import Formatter
+from forkhunt.model.isolation import RuleRank, compute_size_rank
 from forkhunt.model.scenario import Scenario, count_atoms
 from forkhunt.model.violation import FINALIZE_QUORUM, Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import Symptom, find_symptom, is_fork, list_symptoms
 from forkhunt.simulator.history import MessageHistory
-from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.oracle import Divergence, Side
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
@@ -81,19 +83,33 @@ def find_causal_deviation(
     return groups[0][0] if groups else None
 
 
-def find_correct_clients(simulator: Simulator, hit: Hit) -> set[str]:
-    """Return the clients whose nodes all have the value that the plug-in's reference model computes."""
-    formatter = simulator.protocol.create_formatter(hit.scenario)
-    height, sides = hit.divergence.height, hit.divergence.sides
-    expected: list[bytes | None] = []
+def _compute_expected_values(simulator: Simulator, hit: Hit) -> dict[Side, bytes | None]:
+    """Return what the plug-in's reference model computes for the decision of each side."""
+    formatter, expected = simulator.protocol.create_formatter(hit.scenario), {}
+    if type(formatter).compute_expected_value is Formatter.compute_expected_value:
+        return dict.fromkeys(hit.divergence.sides)
 
-    def observe_expected_value(run: Run, result: RunResult) -> RunResult:
-        expected.append(formatter.compute_expected_value(MessageHistory(run.memory), height, sides[0].value))
+    def observe_expected_values(run: Run, result: RunResult) -> RunResult:
+        history = MessageHistory(run.memory)
+        for side in hit.divergence.sides:
+            expected[side] = formatter.compute_expected_value(history, hit.divergence.height, side.value)
         return result
 
-    simulator.run(hit.scenario, observers=[observe_expected_value])
-    wrong = {client for side in sides if side.value not in expected for client in side.clients}
-    return {client for side in sides for client in side.clients} - wrong
+    simulator.run(hit.scenario, observers=[observe_expected_values])
+    return expected
+
+
+def list_wrong_sides(simulator: Simulator, hit: Hit) -> list[Side]:
+    """Return the sides whose value the plug-in's reference model contradicts."""
+    expected = _compute_expected_values(simulator, hit)
+    return [side for side, value in expected.items() if value not in (None, side.value)]
+
+
+def find_correct_clients(simulator: Simulator, hit: Hit) -> set[str]:
+    """Return the clients whose nodes all have the value that the plug-in's reference model computes."""
+    expected = _compute_expected_values(simulator, hit)
+    wrong = {client for side, value in expected.items() if value != side.value for client in side.clients}
+    return {client for side in expected for client in side.clients} - wrong
 
 
 def list_fork_violations(simulator: Simulator, hit: Hit) -> list[Violation]:
@@ -136,25 +152,21 @@ def find_violation(
     return min(own, key=lambda item: item.node != node, default=None)
 
 
-def measure_isolation(simulator: Simulator, minimal: Hit, *evidence_ranks: int) -> tuple[int, ...]:
-    """Return a rank that is higher the less likely `minimal` needs a second bug.
-
-    Each better form of a finding costs its replays, so counts are compared by their logarithms.
-    """
+def measure_isolation(simulator: Simulator, minimal: Hit, condition_count: int = 0) -> RuleRank:
+    """Return the rank of `minimal`, whose broken rule has `condition_count` conditions."""
     # A client that executes unlike itself needs a restart or some timing, which other bugs can shift.
     plain_client_count = 1 if is_fork(simulator.protocol, minimal.divergence) else 2
-    scenario, violation_count = minimal.scenario, len(list_fork_violations(simulator, minimal))
-    return (
-        -abs(len(set(scenario.clients)) - plain_client_count),
-        -violation_count,
-        *evidence_ranks,
-        -(count_atoms(scenario.rules).bit_length() // 2),
+    return RuleRank(
+        client_rank=-abs(len(set(minimal.scenario.clients)) - plain_client_count),
+        violation_rank=-len(list_fork_violations(simulator, minimal)),
+        condition_rank=-condition_count,
+        size_rank=compute_size_rank(count_atoms(minimal.scenario.rules)),
     )
 
 
 def has_isolated_form(cause: Cause) -> bool:
     """Test whether `measure_isolation` found one client and one violation in the form of `cause`."""
-    return cause.isolation[:2] == (0, -1)
+    return (rank := cause.rule_rank) is not None and (rank.client_rank, rank.violation_rank) == (0, -1)
 
 
 def find_behavior(simulator: Simulator, minimal: Hit, client: str) -> Behavior:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec import structs
 
 from forkhunt.model.behavior import Behavior
+from forkhunt.model.blame import Blame
 from forkhunt.model.evidence import BrokenRule, describe_violation
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import compute_signature, hash_keys
@@ -179,16 +180,18 @@ def _create_trigger_cause(
 def derive_plain_fork_cause(simulator: Simulator, scenario: Scenario) -> Cause:
     """Return the cause of a fork in which shadows show no deviation that matters."""
     # A shadow is not compared after its first differing vote, so one client can still be at fault.
-    clients = find_forking_clients(simulator, scenario)
-    if (
+    forking = find_forking_clients(simulator, scenario)
+    # If all builds act alike here, they share the bug, or the protocol itself is unsafe.
+    is_shared = (
         are_all_comparable(simulator)
         and has_exact_shadows(simulator)
-        and clients in ((), simulator.client_names)
-    ):
-        # All builds act alike here, so they share the bug, or the protocol itself is unsafe.
-        return _create_trigger_cause(simulator.protocol, scenario, (), Behavior("fork"), is_fork=True)
-    behavior = Behavior("fork" if clients else "mixed_fork")
-    return _create_trigger_cause(simulator.protocol, scenario, clients, behavior, is_fork=True)
+        and forking in ((), simulator.client_names)
+    )
+    behavior = Behavior("fork" if forking or is_shared else "mixed_fork")
+    cause = _create_trigger_cause(
+        simulator.protocol, scenario, () if is_shared else forking, behavior, is_fork=True
+    )
+    return cause.replace_blame(Blame("substitution", forking)) if forking else cause
 
 
 def create_rule_cause(simulator: Simulator, minimal: Hit, violation: Violation) -> Cause:
@@ -202,7 +205,7 @@ def create_rule_cause(simulator: Simulator, minimal: Hit, violation: Violation) 
         find_behavior(simulator, minimal, violation.client),
         is_fork=True,
         broken_rule=rule,
-        isolation=measure_isolation(simulator, minimal, -len(rule.context)),
+        isolation=tuple(measure_isolation(simulator, minimal, len(rule.context))),
     )
 
 

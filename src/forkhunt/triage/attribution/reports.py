@@ -65,7 +65,9 @@ def diagnose_report(simulator: Simulator, report: Report, known_causes: Sequence
     """Return the cause of the minimized `report`, if a client that it names is seen to be at fault."""
     scenario = decode_scenario(report.minimized_scenario or report.scenario, simulator.protocol)
     result = run_report_scenario(simulator, scenario, report)
-    for client in report.named_clients if report.kind != "nondeterminism" else ():
+    # Without a culprit, the build that behaves differently still tells the causes of a symptom apart.
+    clients = sorted(report.named_clients, key=lambda name: name not in report.symptom.subjects)
+    for client in clients if report.kind != "nondeterminism" else ():
         cause = _observe_cause(simulator, scenario, result, report, client)
         if difference := find_client_difference(simulator, scenario, result, report, client):
             inspector = get_inspectors(simulator)[client]
@@ -74,7 +76,8 @@ def diagnose_report(simulator: Simulator, report: Report, known_causes: Sequence
                 simulator, scenario, difference
             )
             cause = structs.replace(cause, evidence=evidence, locations=locations)
-            return structs.replace(cause, signature=derive_signature(cause, difference))
+            cause = structs.replace(cause, signature=derive_signature(cause, difference))
+            return cause if report.culprits else cause.lower_confidence()
         if cause.broken_rule or cause.failure:
             # The releases of a client share most of their bugs.
             main_builds = (name for name, others in group_releases(simulator).items() if client in others)

@@ -14,7 +14,7 @@ from forkhunt.triage.substitution import replace_client
 
 def add_stake_share(simulator: Simulator, minimal: Hit, cause: Cause) -> Cause:
     """Return `cause`, if it is a fork's, with the stake of the honest nodes that must run its clients."""
-    if not cause.is_fork or not cause.clients:
+    if not cause.is_fork or not cause.culprits:
         return cause
     scenario = minimal.scenario
     weights = simulator.protocol.get_initial_weights(scenario)

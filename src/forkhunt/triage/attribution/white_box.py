@@ -9,6 +9,7 @@ from msgspec import structs
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, describe_violation
 from forkhunt.model.finding import Cause
 from forkhunt.model.identity import hash_keys
+from forkhunt.model.isolation import DEPENDENT_RANK, InspectedRank
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.input_traces.recording import InputTrace
 from forkhunt.observers.input_traces.replay import OBSERVED, PUBLISHED
@@ -185,7 +186,7 @@ class WhiteBoxAttribution:
         if not removed_by or cause.signature in removed_by:
             return cause
         # Any form that needs no other finding's bug is better.
-        isolation = (-1, *cause.isolation[1:]) if cause.isolation else ()
+        isolation = (DEPENDENT_RANK, *cause.isolation[1:]) if cause.isolation else ()
         return structs.replace(cause, removed_by=removed_by, isolation=isolation)
 
     def _create_cause(self, simulator: Simulator, minimal: Hit, hypothesis: _Hypothesis) -> Cause:
@@ -200,6 +201,16 @@ class WhiteBoxAttribution:
         )
         is_proven = hypothesis.is_proven
         fault_count = len(list_fork_violations(simulator, minimal)) + len(set(minimal.scenario.clients)) - 1
+        form_rank = measure_isolation(simulator, minimal)
+        rank = InspectedRank(
+            proof=int(is_proven),
+            is_isolated=int(is_isolated),
+            client_rank=form_rank.client_rank,
+            violation_rank=form_rank.violation_rank,
+            is_alone=int(is_alone),
+            verification=int(verification),
+            size_rank=form_rank.size_rank,
+        )
         cause = Cause(
             "",
             "",
@@ -210,11 +221,7 @@ class WhiteBoxAttribution:
             locations=locations,
             broken_rule=_find_broken_rule(simulator, minimal, difference),
             fault_count=(max(2, fault_count) if is_forking and not is_alone else 1) if is_proven else None,
-            isolation=(
-                int(is_proven),
-                int(is_isolated),
-                *measure_isolation(simulator, minimal, int(is_alone), int(verification)),
-            ),
+            isolation=tuple(rank),
         )
         signature = derive_signature(cause, difference)
         if not evidence.interventions and len(minimal.scenario.clients) > tuning.SMALL_NODE_COUNT:

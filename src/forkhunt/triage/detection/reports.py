@@ -4,16 +4,17 @@ from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
 from forkhunt.model.behavior import Deviation, ValueDifference
+from forkhunt.model.blame import BlameBasis
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.finding import KnownReport, Report, ReportKind
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.symptom import ReportSymptom, encode_symptom
 from forkhunt.model.violation import EQUIVOCATION, Violation
 from forkhunt.observers.deviations import ALL_NODES, run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.simulator.oracle import Divergence, Finalization
-from forkhunt.simulator.releases import count_clients
 from forkhunt.simulator.result import ClientFailure, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 from forkhunt.triage.detection.deviation_checks import (
@@ -22,18 +23,10 @@ from forkhunt.triage.detection.deviation_checks import (
     list_suspects,
 )
 from forkhunt.triage.detection.failure_checks import generate_fuel_retries, is_out_of_fuel
-from forkhunt.triage.detection.stalls import Stall, StallReason, keep_unsynced_writes
+from forkhunt.triage.detection.stalls import Stall, keep_unsynced_writes
 from forkhunt.triage.substitution import create_uniform_scenario, substitute_client
 
 STALL_KINDS: Final = ("stall", "lag")
-_STALL_KEYS: Final[dict[StallReason, str]] = {
-    "protocol": "protocol",
-    "specific": "specific to {}",
-    "halt": "halt of {}",
-    "incompatible": "incompatibility of {}",
-    "data_loss": "data loss in {}",
-    "unrecovered": "no recovery of {}",
-}
 
 ReportEvidence = (
     ClientFailure
@@ -55,23 +48,17 @@ class ObservedReport(NamedTuple):
 
 
 def create_identity(kind: ReportKind, key: str, suspects: Sequence[str]) -> KnownReport:
-    """Return the identity of a report that names one client, or several that its evidence cannot separate."""
+    """Return the identity of a report that names the builds `suspects`."""
     if len(suspects) == 1:
         return KnownReport(kind, key, suspects[0])
     return KnownReport(kind, key, None, tuple(sorted(suspects)))
 
 
-def widen_suspects(simulator: Simulator, identity: KnownReport, evidence: ReportEvidence) -> KnownReport:
-    """Return `identity` with both sides as suspects, if its majority consists of releases of one client."""
-    if not isinstance(evidence, Deviation | ValueDifference):
-        return identity
-    minority, majority = sorted((evidence.clients, evidence.other_clients), key=len)
-    if count_clients(simulator, minority) < count_clients(simulator, majority):
-        return identity
-    return create_identity(identity.kind, identity.key, sorted({*minority, *majority}))
+def _identify_symptom(kind: ReportKind, symptom: ReportSymptom) -> KnownReport:
+    return create_identity(kind, encode_symptom(symptom), symptom.subjects)
 
 
-def create_report(identity: KnownReport, scenario: Scenario) -> Report:
+def create_report(identity: KnownReport, scenario: Scenario, blame: BlameBasis | None = None) -> Report:
     """Return the report of `identity` on `scenario`, without a message or recorded inputs."""
     return Report(
         identity.kind,
@@ -82,62 +69,62 @@ def create_report(identity: KnownReport, scenario: Scenario) -> Report:
         simulator_version=SIMULATOR_VERSION,
         is_attributed=identity.kind in STALL_KINDS and bool(identity.client or identity.suspects),
         suspects=identity.suspects,
+        blame=blame,
     )
 
 
-def _create_deviation_key(suspects: Sequence[str], deviation: Deviation) -> str:
-    return f"{' or '.join(suspects)}: {encode_behavior(deviation.behavior.clear_restart())}"
+def _describe_deviation(subjects: tuple[str, ...], deviation: Deviation) -> ReportSymptom:
+    return ReportSymptom(subjects, encode_behavior(deviation.behavior.clear_restart()))
 
 
 def identify_deviation(deviation: Deviation) -> KnownReport:
-    """Return the identity of the report on `deviation`."""
+    """Return the identity of the report on `deviation`. It names the smaller side until blame is assigned."""
     is_tied = len(deviation.clients) == len(deviation.other_clients)
     sides = deviation.clients, deviation.other_clients
-    suspects = list_suspects(*sides) if is_tied else (get_minority_client(deviation),)
+    subjects = list_suspects(*sides) if is_tied else (get_minority_client(deviation),)
     if len(deviation.clients) > len(deviation.other_clients):
-        # The behavior is the majority's, and says little about why the suspect omits it.
-        return create_identity("deviation", f"{suspects[0]}: omitted output", suspects)
-    return create_identity("deviation", _create_deviation_key(suspects, deviation), suspects)
+        # The behavior is the majority's, and says little about why the subject omits it.
+        return _identify_symptom("deviation", ReportSymptom(subjects, "omitted output"))
+    return _identify_symptom("deviation", _describe_deviation(subjects, deviation))
 
 
 def identify_difference(difference: ValueDifference) -> KnownReport:
-    """Return the identity of the report on `difference`."""
-    suspects = list_suspects(difference.clients, difference.other_clients)
+    """Return the identity of the report on `difference`, as `identify_deviation` does."""
+    subjects = list_suspects(difference.clients, difference.other_clients)
     if not difference.has_equal_inputs:
-        suspects = tuple(sorted({*difference.clients, *difference.other_clients}))
+        subjects = tuple(sorted({*difference.clients, *difference.other_clients}))
     # Either side can be the one that `behavior` describes.
     labels = sorted(filter(None, (difference.behavior.label, difference.behavior.expected_label)))
-    return create_identity("value_difference", f"{' or '.join(suspects)}: {' / '.join(labels)}", suspects)
+    return _identify_symptom("value_difference", ReportSymptom(subjects, " / ".join(labels)))
 
 
 def identify_failure(failure: ClientFailure) -> KnownReport:
     """Return the identity of the report on `failure`."""
     first_line = failure.message.partition("\n")[0]
-    return KnownReport("client_failure", f"{failure.client}: {first_line}", failure.client)
+    return _identify_symptom("client_failure", ReportSymptom((failure.client,), first_line))
 
 
 def identify_violation(violation: Violation) -> KnownReport:
     """Return the identity of the report on `violation`. An equivocation has a kind of its own."""
-    suspects = sorted({violation.client, *violation.other_suspects})
-    names = " or ".join(suspects)
+    subjects = tuple(sorted({violation.client, *violation.other_suspects}))
     if violation.rule == EQUIVOCATION:
-        return create_identity("equivocation", names, suspects)
-    return create_identity("violation", f"{names}: {violation.rule} {violation.variant}".rstrip(), suspects)
+        return _identify_symptom("equivocation", ReportSymptom(subjects))
+    label = f"{violation.rule} {violation.variant}".rstrip()
+    return _identify_symptom("violation", ReportSymptom(subjects, label))
 
 
 def identify_stall(stall: Stall) -> KnownReport:
     """Return the identity of the report on `stall`."""
     kind: ReportKind = "lag" if stall.result.ending == "lag" else "stall"
-    key = _STALL_KEYS[stall.reason].format(" or ".join(stall.suspects))
-    return create_identity(kind, key, stall.suspects)
+    return _identify_symptom(kind, ReportSymptom(stall.suspects, stall_reason=stall.reason))
 
 
 def list_stall_references(simulator: Simulator, scenario: Scenario, report: Report) -> list[Scenario]:
     """Return variants of `scenario`. If there are any, one finishes when it stalls as `report` says."""
-    names = simulator.client_names
-    if report.key.startswith((_STALL_KEYS["halt"].format(""), _STALL_KEYS["unrecovered"].format(""))):
+    names, reason = simulator.client_names, report.symptom.stall_reason
+    if reason in ("halt", "unrecovered"):
         return []
-    if report.key.startswith(_STALL_KEYS["data_loss"].format("")):
+    if reason == "data_loss":
         return [keep_unsynced_writes(scenario)]
     uniform = [create_uniform_scenario(scenario, name) for name in names if name != report.client]
     if report.client is None:
@@ -179,10 +166,10 @@ def run_report_scenario(simulator: Simulator, scenario: Scenario, report: Report
 def find_reported_deviation(scenario: Scenario, result: RunResult, report: Report) -> Deviation | None:
     """Return the deviation in `result` that has the key of `report`."""
     for deviation in list_confirmed_deviations(scenario, result, of_shadows=report.is_shadow_only):
-        # A report names the node's client, or all suspects.
-        if report.key in (
-            _create_deviation_key([deviation.client], deviation),
-            identify_deviation(deviation).key,
+        # The subject of a report is the node's client, or the smaller side.
+        if report.symptom in (
+            _describe_deviation((deviation.client,), deviation),
+            identify_deviation(deviation).symptom,
         ):
             return deviation
     return None
@@ -193,11 +180,13 @@ def find_report_evidence(scenario: Scenario, result: RunResult, report: Report) 
     if report.kind == "deviation":
         return find_reported_deviation(scenario, result, report)
     if report.kind == "value_difference":
+        # Earlier releases also accepted a difference between any of the suspects.
+        subjects = set(report.symptom.subjects if report.blame else report.named_clients)
         deviations = (
             deviation
             for deviation in (*result.deviations, *result.shadow_deviations)
             if deviation.behavior.kind == "different_value"
-            and set(list_suspects(deviation.clients, deviation.other_clients)) <= set(report.named_clients)
+            and set(list_suspects(deviation.clients, deviation.other_clients)) <= subjects
         )
         return result.divergences[0] if result.divergences else next(deviations, None)
     if report.kind == "self_disagreement":
@@ -206,8 +195,8 @@ def find_report_evidence(scenario: Scenario, result: RunResult, report: Report) 
     if report.kind in STALL_KINDS:
         if result.ending != report.kind or result.divergences:
             return None
-        reasons = (reason for reason, key in _STALL_KEYS.items() if report.key.startswith(key.format("")))
-        return Stall(next(reasons, "protocol"), report.named_clients, scenario, result)
+        reason, blame = report.symptom.stall_reason or "protocol", report.blame or "undecided"
+        return Stall(reason, report.named_clients, scenario, result, blame)
     identity = "client_failure" if report.kind == "slow_step" else report.kind, report.key
     shown = [
         evidence for other, evidence in list_evident_reports(result) if (other.kind, other.key) == identity
@@ -218,7 +207,8 @@ def find_report_evidence(scenario: Scenario, result: RunResult, report: Report) 
     failures = [
         failure
         for failure in (*result.failures, *result.shadow_failures)
-        if failure in shown or f"{failure.client}: {failure.message}".startswith(f"{report.key}: ")
+        if failure in shown
+        or (failure.client == report.client and failure.message.startswith(f"{report.symptom.label}: "))
     ]
 
     def rank_failure(failure: ClientFailure) -> list[bool]:

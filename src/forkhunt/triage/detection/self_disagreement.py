@@ -1,10 +1,12 @@
-"""Tells a divergence from a description whose values differ between equal, undisturbed nodes."""
+"""Finds values that differ between undisturbed nodes of one build: a bug of the daemon or its description."""
 
 from itertools import cycle
 from typing import Final
 
 from msgspec import structs
 
+from forkhunt.files.build_settings import read_settings
+from forkhunt.model.requests import DaemonRequest, get_request
 from forkhunt.model.scenario import Submit
 from forkhunt.simulator.result import Hit, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator, suppress_step_errors
@@ -41,3 +43,26 @@ def find_self_disagreement(
         if divergences:
             return SelfDisagreement(client, scenario, divergences)
     return None
+
+
+def _format_request(request: DaemonRequest) -> str:
+    method = request.method or ("GET" if request.body is None else "POST")
+    parts = (method, request.path, request.body) if request.path else request.command
+    steps = (step.send or step.send_hex for step in request.tcp)
+    return " ".join(" ".join(filter(None, (*parts, *steps))).split())
+
+
+def list_described_requests(simulator: Simulator, evidence: SelfDisagreement) -> tuple[tuple[str, str], ...]:
+    """Return the description's key and text of each request that the scenario of `evidence` sends."""
+    build = simulator.builds.get(evidence.client)
+    if (description := build and read_settings(build).daemon) is None:
+        return ()
+    rules = [rule for rule in evidence.scenario.rules if isinstance(rule, Submit)]
+    names = [request.request for request in map(get_request, rules) if request]
+    requests: dict[str, DaemonRequest | None] = {
+        f"requests.{name}": description.requests.get(name) for name in names
+    }
+    if description.submit and (description.submit.interval_ms or len(names) < len(rules)):
+        requests["submit"] = description.submit
+    requests["query"] = description.query
+    return tuple((key, _format_request(request)) for key, request in requests.items() if request)

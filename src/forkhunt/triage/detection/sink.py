@@ -8,12 +8,10 @@ If other evidence makes a check unnecessary for these builds, its scenario is ke
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
-from msgspec import structs
-
 from forkhunt.model.behavior import Behavior, Deviation, ValueDifference
-from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.finding import Cause, KnownReport
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.deviations import run_with_shadows
@@ -24,27 +22,18 @@ from forkhunt.runtimes.work_clock import WorkBudget, is_work_excluded
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.publication import Observation, PublishedRun, PublishedSession, listen_to_runs
 from forkhunt.simulator.releases import list_comparable_groups
-from forkhunt.simulator.result import ClientFailure, Hit, RunResult
-from forkhunt.simulator.run import OVERSIZED_FILES_MESSAGE, get_faulty_nodes
+from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 from forkhunt.triage.detection import reports
 from forkhunt.triage.detection.deviation_checks import (
-    confirm_deviation,
     has_equal_inputs,
     list_earlier_crashes,
     list_leading_deviations,
-    move_crashes_between_steps,
 )
-from forkhunt.triage.detection.failure_checks import (
-    find_blocking_failure,
-    is_deep_run,
-    is_out_of_fuel,
-    needs_byzantine_quorum,
-)
+from forkhunt.triage.detection.report_checks import ReportChecker
 from forkhunt.triage.detection.reports import ObservedReport, ReportEvidence
 from forkhunt.triage.detection.self_disagreement import find_self_disagreement
-from forkhunt.triage.detection.stall_checks import examine_stall
 from forkhunt.triage.detection.stalls import Stall
 from forkhunt.triage.detection.variants import ReportFilter
 from forkhunt.triage.substitution import has_exact_shadows, replace_client
@@ -68,11 +57,10 @@ def _convert_deviation(deviation: Deviation) -> ValueDifference:
 
 
 def _is_difference_shown(difference: ValueDifference, symptoms: Iterable[_Symptom]) -> bool:
-    labels, sides = (
-        _list_labels(difference.behavior),
-        (set(difference.clients), set(difference.other_clients)),
-    )
-    return any(symptom.labels == labels and set(symptom.clients) in sides for symptom in symptoms)
+    labels, sides = _list_labels(difference.behavior), (difference.clients, difference.other_clients)
+    # An undecided cause names both sides.
+    groups = *map(set, sides), set(chain(*sides))
+    return any(symptom.labels == labels and set(symptom.clients) in groups for symptom in symptoms)
 
 
 class ObservationSink:
@@ -94,6 +82,7 @@ class ObservationSink:
         self._known_causes = known_causes
         self.report_filter = ReportFilter(known_reports, has_hit=has_stored_hit or bool(known_causes))
         self.reports = self.report_filter.reports
+        self._checker = ReportChecker(self._simulator, self.report_filter)
         # By identity, and by what else tells apart the observations of one run.
         self._checks: dict[tuple[KnownReport, object], Callable[[], None]] = {}
         # The scenarios of `_checks`, until `run_checks` has run them all.
@@ -108,7 +97,6 @@ class ObservationSink:
         self._has_diverging_run = False
         self._scripts: list[tuple[Scenario, set[KnownReport]]] = []
         self._postponed_stalls: list[tuple[Simulator, Scenario, RunResult]] = []
-        self._kept_scenarios: list[Scenario] = []
 
     def add_observation(self, observation: Observation) -> None:
         """The listener of a task. It only takes notes, because a run here would disturb the caller."""
@@ -127,13 +115,16 @@ class ObservationSink:
             # Only the first task of a process fills a cache, and a unit must give equal hits in any process.
             # The analyses that precede the first known cause have the same runs.
             if not self._known_causes:
-                self._kept_scenarios.append(observation.scenario)
+                self._checker.kept_scenarios.append(observation.scenario)
             return
         first_evidence: dict[tuple[KnownReport, object], ReportEvidence] = {}
         for identity, evidence in evident_reports:
-            first_evidence.setdefault((identity, self._get_detail(evidence)), evidence)
+            first_evidence.setdefault((identity, self._checker.get_detail(evidence)), evidence)
         for key, evidence in first_evidence.items():
-            self._schedule_check(*key, observation, partial(self._check_evident_report, evidence))
+            check = partial(
+                self._checker.check_evident_report, evidence, is_submitted=self.has_submitted_scenarios
+            )
+            self._schedule_check(*key, observation, check)
         for divergence in result.divergences:
             self._note_divergence(observation, divergence)
         self._note_deviations(observation)
@@ -186,20 +177,11 @@ class ObservationSink:
 
     def check_stall(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
         """Attribute a stall in `result`. Only the caller knows that the nodes had a chance to finish."""
-        with self._keep_if_untested(scenario):
-            stall = examine_stall(simulator, scenario, result, self.report_filter)
-        while stall:
-            is_new = reports.identify_stall(stall) not in self.report_filter.list_identities()
-            self.add_stall(simulator, stall)
-            if not (is_new and stall.reason == "specific" and len(stall.suspects) == 1):
-                return
-            # Without the build that is newly named, another one can still stall.
-            stall = examine_stall(simulator, scenario, result, self.report_filter)
-            stall = stall if stall and stall.suspects else None
+        self._checker.check_stall(simulator, scenario, result)
 
     def add_stall(self, simulator: Simulator, stall: Stall) -> None:
         """Report `stall`."""
-        self._add_report(simulator, reports.identify_stall(stall), stall.scenario, stall)
+        self._checker.add_stall(simulator, stall)
 
     def check_self_disagreement(self, simulator: Simulator, hit: Hit) -> bool:
         """Test whether a build of `hit` diverges alone and without faults. A report then replaces `hit`."""
@@ -211,7 +193,7 @@ class ObservationSink:
         for divergence in evidence.divergences:
             self.claim_divergence(divergence)
         identity = KnownReport("self_disagreement", evidence.client, evidence.client)
-        self._add_report(simulator, identity, evidence.scenario, evidence)
+        self._checker.add_report(simulator, identity, evidence.scenario, evidence)
         return True
 
     def take_new_hits(self) -> Iterator[tuple[Simulator, Hit]]:
@@ -225,7 +207,7 @@ class ObservationSink:
             if symptom is None:
                 return
             run, divergence = self._divergences[symptom]
-            simulator, result = self._repeat_plainly(run)
+            simulator, result = self._checker.replay_uninstrumented(run)
             self.run_checks()
             if result.divergences:
                 self.claim_divergence(divergence)
@@ -251,18 +233,20 @@ class ObservationSink:
 
     def abandon_checks(self) -> list[Hit]:
         """After an exception, keep the scenarios that await a check. Return the hits that need no run."""
-        self._kept_scenarios += self._unchecked_scenarios.values()
-        self._kept_scenarios += (scenario for _, scenario, _ in self._postponed_stalls)
+        self._checker.kept_scenarios += self._unchecked_scenarios.values()
+        self._checker.kept_scenarios += (scenario for _, scenario, _ in self._postponed_stalls)
         return [
             Hit(run.scenario, run.result, divergence)
             for run, divergence in self._divergences.values()
-            if self._is_replayable(run) and run.protocol is self._simulator.protocol
+            if self._checker.is_replayable(run) and run.protocol is self._simulator.protocol
         ]
 
     def list_kept_scenarios(self) -> list[Scenario]:
         """Return the scenarios that later builds must rerun: no hit or report has all that they showed."""
         unclaimed = (scenario for scenario, is_hit in self._diverging_scenarios.items() if not is_hit)
-        return list(dict.fromkeys([*self._kept_scenarios, *unclaimed, *self.report_filter.omitted_scenarios]))
+        return list(
+            dict.fromkeys([*self._checker.kept_scenarios, *unclaimed, *self.report_filter.omitted_scenarios])
+        )
 
     def _has_hit(self) -> bool:
         return bool(self._known_causes or self._claimed_symptoms or self._has_diverging_run)
@@ -279,19 +263,6 @@ class ObservationSink:
                 return False
         return True
 
-    def _get_simulator(self, observation: PublishedRun) -> Simulator:
-        """Return a simulator with the ordinary runtimes, and any recorded inputs of `observation`."""
-        return self._simulator.copy_with_protocol(observation.protocol)
-
-    def _repeat_plainly(self, run: PublishedRun) -> tuple[Simulator, RunResult]:
-        """Return what a replay of `run` gives. Probes and shadows change the fuel and memory that it has."""
-        simulator = self._get_simulator(run)
-        return simulator, run.result if self._is_replayable(run) else simulator.run(run.scenario)
-
-    def _is_replayable(self, run: PublishedRun) -> bool:
-        is_plain = run.runtimes == self._simulator.runtimes and not run.has_shadows
-        return is_plain and run.result.ending != "stopped"
-
     def _classify_divergence(self, divergence: Divergence) -> _Symptom:
         symptom = list_symptoms(self._simulator.protocol, divergence)[0]
         return _Symptom(_list_labels(symptom.difference), symptom.side.clients, divergence.height)
@@ -307,7 +278,7 @@ class ObservationSink:
             if self.report_filter.needs_check(identity, run.scenario):
                 check(run, identity)
             else:
-                self._kept_scenarios.append(run.scenario)
+                self._checker.kept_scenarios.append(run.scenario)
 
         self._checks[identity, detail], self._unchecked_scenarios[identity, detail] = run_check, run.scenario
 
@@ -348,106 +319,16 @@ class ObservationSink:
             key = self._identify_deviation(deviation), deviation.behavior.clear_restart()
             by_key.setdefault(key, {}).setdefault(deviation.node, deviation)
         for key, deviations in by_key.items():
-            self._schedule_check(*key, run, partial(self._check_deviations, deviations.values()))
+            self._schedule_check(*key, run, partial(self._checker.check_deviations, deviations.values()))
 
     def _identify_deviation(self, deviation: Deviation) -> KnownReport:
-        return reports.widen_suspects(self._simulator, reports.identify_deviation(deviation), deviation)
+        identity = reports.identify_deviation(deviation)
+        return self.report_filter.find_identity(identity) or identity
 
     def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         key = reports.identify_difference(difference), difference.height
         self._checks[key] = partial(self._lift_difference, run, difference)
-        self._kept_scenarios.append(run.scenario)
-
-    def _get_detail(self, evidence: ReportEvidence) -> tuple[str, ...]:
-        """Return what tells apart two pieces of `evidence` with one identity. Fuel runs out anywhere."""
-        if isinstance(evidence, ClientFailure) and not is_out_of_fuel(self._simulator, evidence):
-            return get_backtrace(evidence.message) or list_failure_frames(evidence.message)
-        return ()
-
-    def _find_evidence(
-        self, result: RunResult, identity: KnownReport, seen: ReportEvidence
-    ) -> ReportEvidence | None:
-        """Return the first evidence of `identity` in `result`, if possible with the detail of `seen`."""
-        matches = (item for other, item in reports.list_evident_reports(result) if other == identity)
-        return min(matches, key=lambda item: self._get_detail(item) != self._get_detail(seen), default=None)
-
-    def _check_evident_report(self, seen: ReportEvidence, run: PublishedRun, identity: KnownReport) -> None:
-        simulator, scenario, is_valid = self._get_simulator(run), run.scenario, run.has_shadows
-        if isinstance(seen, ClientFailure) and seen in run.result.shadow_failures:
-            # A faulty node can receive messages that were forged with its own key.
-            is_honest = seen.node not in get_faulty_nodes(scenario)
-            is_valid = is_honest and has_exact_shadows(simulator)
-            scenario = replace_client(scenario, (seen.node,), seen.client)
-            result = simulator.run(scenario)
-        else:
-            _, result = self._repeat_plainly(run)
-        evidence = self._find_evidence(result, identity, seen)
-        if not evidence or scenario != run.scenario:
-            self._kept_scenarios.append(run.scenario)
-        if isinstance(evidence, ClientFailure):
-            if not self.has_submitted_scenarios and needs_byzantine_quorum(simulator, scenario, evidence):
-                return
-            # A retry of an endless loop takes seconds.
-            if is_out_of_fuel(simulator, evidence) and self.report_filter.absorb_occurrence(
-                simulator, reports.create_report(identity, scenario), scenario, evidence.message
-            ):
-                return
-            failure = find_blocking_failure(simulator, scenario, result, evidence)
-            identity = identity if failure else structs.replace(identity, kind="slow_step")
-            evidence = failure or evidence
-        if evidence:
-            self._add_report(simulator, identity, scenario, evidence)
-        elif is_valid:
-            self._report_with_shadows(run, identity, seen)
-
-    def _report_with_shadows(self, run: PublishedRun, identity: KnownReport, seen: ReportEvidence) -> None:
-        """With shadows, a build gets one input in each step, or another build's timeouts. Both are legal."""
-        simulator, scenario = self._get_simulator(run), run.scenario
-        if (
-            isinstance(seen, ClientFailure)
-            and seen in run.result.shadow_failures
-            and not has_equal_inputs(run.result, seen)
-        ):
-            scenario = move_crashes_between_steps(simulator, scenario, seen.node)
-        result = run_with_shadows(simulator, scenario)
-        failures = tuple(item for item in result.shadow_failures if has_equal_inputs(result, item))
-        result = result._replace(shadow_failures=failures)
-        evidence = self._find_evidence(result, identity, seen)
-        if isinstance(evidence, ClientFailure):
-            if evidence.message == OVERSIZED_FILES_MESSAGE:
-                return
-            if is_out_of_fuel(simulator, evidence) and is_deep_run(scenario, result):
-                identity = structs.replace(identity, kind="slow_step")
-        if evidence:
-            self._add_report(simulator, identity, scenario, evidence, is_shadow_only=True)
-
-    def _check_deviations(
-        self, deviations: Iterable[Deviation], run: PublishedRun, identity: KnownReport
-    ) -> None:
-        simulator = self._get_simulator(run)
-        for deviation in deviations:
-            if confirmed := confirm_deviation(simulator, run.scenario, deviation):
-                self._add_report(simulator, reports.identify_deviation(confirmed.deviation), *confirmed)
-                return
-            if has_equal_inputs(run.result, deviation):
-                # On a node, a build proposes other blocks and draws other timeouts, and so gets other inputs.
-                if not self._check_halt(simulator, run.scenario, deviation):
-                    self._add_report(simulator, identity, run.scenario, deviation, is_shadow_only=True)
-                return
-
-    def _check_halt(self, simulator: Simulator, scenario: Scenario, deviation: Deviation) -> bool:
-        """Test whether the build that omits the output of `deviation` has halted, and report that instead."""
-        if len(deviation.clients) < len(deviation.other_clients):
-            return False
-        variant = replace_client(scenario, (deviation.node,), client := deviation.other_clients[0])
-        result = simulator.run(variant)
-        if result.finalized_heights.get(deviation.node, variant.heights) >= variant.heights:
-            return False
-        self.check_stall(simulator, variant, result)
-        stalls = (
-            known for known in self.report_filter.list_identities() if known.kind in reports.STALL_KINDS
-        )
-        return any(client in (known.client, *known.suspects) for known in stalls)
+        self._checker.kept_scenarios.append(run.scenario)
 
     def _check_postponed_stalls(self) -> None:
         for run in self._postponed_stalls:
@@ -464,7 +345,7 @@ class ObservationSink:
         while self._scripts:
             scenario, identities = self._scripts.pop()
             if self._has_hit() or self._divergences or (budget.is_spent and identities <= tried):
-                self._kept_scenarios.append(scenario)
+                self._checker.kept_scenarios.append(scenario)
                 for identity in sorted(identities & self.report_filter.list_identities(), key=repr):
                     self.report_filter.count_untested(identity)
             else:
@@ -476,7 +357,7 @@ class ObservationSink:
         """Put a build of each side on the node, so that the oracle compares it with the other nodes."""
         # A stored report does not end the attempts: it can be waived, and a finding cannot.
         is_shown = _is_difference_shown(difference, [*self._claimed_symptoms, *self._divergences])
-        simulator = self._get_simulator(run)
+        simulator = self._checker.get_simulator(run)
         variants = (
             replace_client(run.scenario, (difference.node,), side[0])
             for side in sorted((difference.clients, difference.other_clients), key=len)
@@ -497,31 +378,12 @@ class ObservationSink:
         )
 
     def _report_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
-        self._add_report(
-            self._get_simulator(run), reports.identify_difference(difference), run.scenario, difference
+        self._checker.add_report(
+            self._checker.get_simulator(run),
+            reports.identify_difference(difference),
+            run.scenario,
+            difference,
         )
-
-    def _add_report(
-        self,
-        simulator: Simulator,
-        identity: KnownReport,
-        scenario: Scenario,
-        evidence: ReportEvidence,
-        *,
-        is_shadow_only: bool = False,
-    ) -> None:
-        identity = reports.widen_suspects(simulator, identity, evidence)
-        report = structs.replace(reports.create_report(identity, scenario), is_shadow_only=is_shadow_only)
-        with self._keep_if_untested(scenario):
-            self.report_filter.add_report(simulator, report, scenario, evidence)
-
-    @contextmanager
-    def _keep_if_untested(self, scenario: Scenario) -> Iterator[None]:
-        """Keep `scenario` if the block only counts it. The count binds these builds, but not later ones."""
-        untested_count = self.report_filter.untested_counts.total()
-        yield
-        if self.report_filter.untested_counts.total() > untested_count:
-            self._kept_scenarios.append(scenario)
 
 
 def collect_reports(simulator: Simulator, scenario: Scenario, result: RunResult) -> list[ObservedReport]:

@@ -4,7 +4,8 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.detection.reports import STALL_KINDS, create_report
-from forkhunt.triage.detection.stalls import Stall, attribute_stall, is_stalled
+from forkhunt.triage.detection.stall_attribution import attribute_stall
+from forkhunt.triage.detection.stalls import Stall, is_stalled
 from forkhunt.triage.detection.variants import ReportFilter
 from forkhunt.triage.substitution import replace_client, substitute_client
 

@@ -55,9 +55,18 @@ class ReportFilter:
         """Return the identities of the stored reports, and of those that this task has added."""
         return self._forms.keys() | {report.identity for report, _ in self.reports}
 
+    def find_identity(self, identity: KnownReport) -> KnownReport | None:
+        """Return a stored identity with the symptom of `identity`. It can name other builds."""
+        similar = (item for item in self._forms if (item.kind, item.key) == (identity.kind, identity.key))
+        return identity if identity in self._forms else next(similar, None)
+
+    def is_only_counted(self, identity: KnownReport) -> bool:
+        """Test whether further occurrences of `identity` get no check."""
+        return identity in self._forms and (self._has_hit or identity.kind == "self_disagreement")
+
     def needs_check(self, identity: KnownReport, scenario: Scenario) -> bool:
         """Test whether an occurrence of `identity` in `scenario` is to be confirmed. Otherwise count it."""
-        if identity not in self._forms or not (self._has_hit or identity.kind == "self_disagreement"):
+        if not self.is_only_counted(identity):
             return True
         if self._is_new(identity, "", scenario) and not self._minimized:
             self.count_untested(identity)

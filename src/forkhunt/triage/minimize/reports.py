@@ -18,6 +18,7 @@ from forkhunt.triage.attribution.code_paths import create_path_recorder
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.reports import diagnose_report
 from forkhunt.triage.budgets import take_within_work
+from forkhunt.triage.detection.blame import is_blame_kept
 from forkhunt.triage.detection.failure_checks import is_failure_blocking
 from forkhunt.triage.detection.reports import (
     find_report_evidence,
@@ -25,13 +26,14 @@ from forkhunt.triage.detection.reports import (
     list_stall_references,
     run_report_scenario,
 )
-from forkhunt.triage.detection.stalls import attribute_stall, exceeds_fault_budget, is_stalled
+from forkhunt.triage.detection.stall_attribution import attribute_stall
+from forkhunt.triage.detection.stalls import exceeds_fault_budget, is_stalled
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
 
 
 class _ReportGoal(Goal):
-    """The same report. A stall must still need its suspects, and a deviation keeps its majority."""
+    """The same report and blame. A stall must still need its suspects, and a deviation keeps its majority."""
 
     def __init__(
         self,
@@ -65,7 +67,7 @@ class _ReportGoal(Goal):
             is_excused = not is_stalled(result) or exceeds_fault_budget(simulator.protocol, scenario)
             if is_excused or (references and "finished" not in endings):
                 return False
-        if not self._is_acceptable(scenario):
+        if not (is_blame_kept(simulator, scenario, report, evidence) and self._is_acceptable(scenario)):
             return False
         self.scenario, self.result = scenario, result
         self.adopted.append((scenario, result))

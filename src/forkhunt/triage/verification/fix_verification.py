@@ -27,7 +27,8 @@ from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_needed_violations
 from forkhunt.triage.detection.failure_checks import is_failure_blocking
 from forkhunt.triage.detection.reports import ObservedReport
-from forkhunt.triage.detection.stalls import attribute_stall, is_stalled
+from forkhunt.triage.detection.stall_attribution import attribute_stall
+from forkhunt.triage.detection.stalls import is_stalled
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.replay.reproduction import find_divergence
 from forkhunt.triage.unit_result import UnitResultBuilder, extend_to_restart

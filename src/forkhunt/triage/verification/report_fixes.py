@@ -31,7 +31,8 @@ from forkhunt.triage.detection.reports import (
     list_stall_references,
     run_report_scenario,
 )
-from forkhunt.triage.detection.stalls import Stall, attribute_stall, is_stalled, is_waiting_for_timeouts
+from forkhunt.triage.detection.stall_attribution import attribute_stall
+from forkhunt.triage.detection.stalls import Stall, is_stalled, is_waiting_for_timeouts
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.substitution import create_uniform_scenario
 from forkhunt.triage.unit_result import UnitResultBuilder

@@ -1,4 +1,4 @@
-"""Known ways in which an observation is not stored, or names the wrong build."""
+"""A bug that most or all builds share blocks, and names them."""
 
 import pytest
 from test_masked_evidence import create_engine, create_scenario, submit_scenario
@@ -13,7 +13,6 @@ from forkhunt.protocols.nerova.plugin import Nerova
 pytestmark = pytest.mark.usefixtures("disable_rule_monitor")
 
 
-@pytest.mark.xfail(strict=True, reason="without `is_stall_allowed`, it can be a stall of the protocol")
 def test_shared_halt_after_a_byzantine_message_blocks_in_any_protocol(monkeypatch):
     monkeypatch.setattr(Nerova, "is_stall_allowed", Wire.is_stall_allowed)
     run_client, halted_nodes = create_client(100), set()
@@ -30,7 +29,6 @@ def test_shared_halt_after_a_byzantine_message_blocks_in_any_protocol(monkeypatc
     assert report.is_blocking
 
 
-@pytest.mark.xfail(strict=True, reason="outputs alone cannot show that the majority is wrong")
 def test_bug_that_most_builds_share_names_them():
     result = submit_scenario(create_engine(), create_scenario("aaa", (0, "a vote 2"), (0, "b vote 2")))
     assert {"a", "b"} <= {name for report in result.reports for name in report.named_clients}
