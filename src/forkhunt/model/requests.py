@@ -1,6 +1,7 @@
 """A description's requests to its daemon, and the rules that send them (docs/daemon-requests.md)."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import chain
 from typing import Annotated, Final, Literal
 
 from msgspec import Meta
@@ -140,17 +141,29 @@ def get_request(rule: Rule) -> Request | None:
     return rule.transaction if isinstance(rule, Submit) and isinstance(rule.transaction, Request) else None
 
 
+def _list_texts(templates: Mapping[str, RequestTemplate], name: str) -> list[str]:
+    names = *templates[name].before, name
+    return [text for used in names for _, text in templates[used].list_templates()]
+
+
+def list_check_texts(templates: Mapping[str, RequestTemplate], name: str) -> list[str]:
+    """Return the template strings that the check of template `name` expands."""
+    check = templates[name].check
+    return [*_list_texts(templates, check.request), check.expected] if check else []
+
+
+def select_used_names(texts: Iterable[str], names: Collection[str]) -> list[str]:
+    """Return those of the variables `names` that occur in `texts`."""
+    used_names = {used for text in texts for used in list_variable_names(text, names)}
+    return [name for name in names if name in used_names]
+
+
 def list_rule_variables(
     templates: Mapping[str, RequestTemplate], variables: Mapping[str, Variable], name: str
 ) -> list[str]:
-    """Return those of `variables` that template `name` uses, also through `before` and its check."""
-    template = templates[name]
-    check = template.check
-    names = (*template.before, name, *([check.request] if check else []))
-    texts = [text for used in names for _, text in templates[used].list_templates()]
-    texts += [check.expected] if check else []
-    used_names = {used for text in texts for used in list_variable_names(text, variables)}
-    return [variable for variable in variables if variable in used_names]
+    """Return those of `variables` that template `name` uses, also through `before` and the checks."""
+    checks = (list_check_texts(templates, used) for used in (*templates[name].before, name))
+    return select_used_names(chain(_list_texts(templates, name), *checks), variables)
 
 
 def find_marker_template(

@@ -36,7 +36,15 @@ from forkhunt.model.request_records import (
     decode_request_input,
     encode_read_back,
 )
-from forkhunt.model.requests import MAX_VALUE_SIZE, UNIQUE_SIZE, Capture, Request, list_rule_variables
+from forkhunt.model.requests import (
+    MAX_VALUE_SIZE,
+    UNIQUE_SIZE,
+    Capture,
+    Request,
+    list_check_texts,
+    list_rule_variables,
+    select_used_names,
+)
 from forkhunt.model.templates import expand_template
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.errors import ClientError
@@ -205,7 +213,8 @@ class Workload:
             if template.rejected and reply.body and re.search(template.rejected.encode(), reply.body):
                 self._add_note(Rejected(request_id))
             return reply.summary
-        read_back = encode_read_back(ReadBack(request_id, name, dict(values.maps[0])))
+        names = select_used_names(list_check_texts(self._templates, name), values.maps[0])
+        read_back = encode_read_back(ReadBack(request_id, name, {item: values[item] for item in names}))
         has_check = template.check is not None and len(read_back) <= abi.PAYLOAD_CAPACITY
         self._add_note(Acknowledged(request_id, name, shown, read_back if has_check else b""))
         self._add_event(ACCEPTANCE_EVENT)
