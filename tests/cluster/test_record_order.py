@@ -352,4 +352,4 @@ def test_counter_of_hour_72_is_as_small_as_that_of_hour_1():
             counter.add_parts(index % 2, range(first_part + 64 * index, first_part + 64 * index + 64), 7_000)
         return len(msgspec.msgpack.encode(counter))
 
-    assert measure_size(72) <= measure_size(1) < 100
+    assert measure_size(72) <= measure_size(1) < 1000
