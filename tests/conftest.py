@@ -1,6 +1,7 @@
 """Fixtures that all test directories share."""
 
-from collections.abc import Callable, Iterable
+import secrets
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from pathlib import Path
 
@@ -10,6 +11,15 @@ from forkhunt.builder import build
 from forkhunt.engine.local import LocalEngine, create_engine
 from forkhunt.files.loading import load_campaign
 from forkhunt.simulator.simulator import Simulator
+
+
+@pytest.fixture(autouse=True)
+def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Keep the tokens of the commands out of the user's directory, and those of one test from another."""
+    path = tmp_path_factory.getbasetemp() / "state" / secrets.token_hex(8)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(path))
+        yield
 
 
 @pytest.fixture(scope="session")

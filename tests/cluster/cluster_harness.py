@@ -187,6 +187,7 @@ class ScriptedWorker:
         self._cluster = cluster
         self._name = name
         self._held: list[str] = []
+        self._assignments: dict[str, tasks.Assignment] = {}
         self._attempt_count = 0
 
     def poll_tasks(self, free_count: int = 1) -> list[tasks.Task]:
@@ -200,6 +201,7 @@ class ScriptedWorker:
         )
         reply = msgspec.json.decode(self._post("poll", request), type=tasks.PollReply)
         self._held += [assignment.task.id for assignment in reply.assignments]
+        self._assignments |= {assignment.task.id: assignment for assignment in reply.assignments}
         return [assignment.task for assignment in reply.assignments]
 
     def take_task(self, task_type: type[T]) -> T:
@@ -220,6 +222,8 @@ class ScriptedWorker:
     ) -> None:
         self._attempt_count += 1
         attempt = f"{self._name}-{self._attempt_count}"
+        if assignment := self._assignments.get(task.id):
+            fields = {"build_set": assignment.build_set, "signature": assignment.signature, **fields}
         self._post(
             "results",
             tasks.Submission(self._name, attempt, task, outcome, work_seconds=work_seconds, **fields),

@@ -276,7 +276,6 @@ def test_old_copies_of_all_storage_directories_forbid_clean(cluster, worker, cal
     assert_clean_after_one_waiver(call, campaign, reason.subject)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are a valid earlier state of the cluster")
 def test_old_copies_of_all_storage_and_coordinator_directories_forbid_clean(cluster, worker, tmp_path):
     campaign = worker.run_clean_campaign()
     stop_after_repair(cluster)

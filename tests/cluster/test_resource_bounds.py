@@ -73,7 +73,7 @@ def test_upload_does_not_hold_a_build_in_memory(stopped_cluster, tmp_path, monke
     (path := tmp_path / "build").write_bytes(bytes(size))
     builds = {"alpha": Build(hashlib.sha256(bytes(size)).hexdigest(), "wasm", path)}
 
-    def receive_request(self, method, path, body, timeout_s):
+    def receive_request(self, method, path, body, timeout_s, tokens):
         if method == "GET":
             return b'{"is_saved": false}'
         for chunk in [body] if isinstance(body, bytes) else body:

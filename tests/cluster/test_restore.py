@@ -1,6 +1,7 @@
 """A restore beside a surviving disk, whose records and checkpoint depend on lost records."""
 
 import asyncio
+import hashlib
 import sqlite3
 import threading
 from contextlib import closing
@@ -400,7 +401,6 @@ def test_worker_sends_its_coverage_again_after_a_restore(cluster, tmp_path):
     assert cluster.wait_until_settled(campaign).verdict.coverage == expected
 
 
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="a result has only the id of its build set")
 def test_divergence_of_lost_client_names_reaches_the_verdict_on_their_digests(cluster, worker, tmp_path):
     campaign = worker.run_clean_campaign()
     create_backup(cluster.config, "admin", tmp_path / "backup")
@@ -411,3 +411,44 @@ def test_divergence_of_lost_client_names_reaches_the_verdict_on_their_digests(cl
     restore_alone(cluster, tmp_path / "backup")
     worker.complete_unit(unit, "bug")
     assert "work" in get_codes(cluster.admin.get_verdict(campaign))
+
+
+def test_held_result_brings_back_builds_that_a_restore_has_lost(cluster, tmp_path, monkeypatch):
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    has_result, is_restored, submit_result = (
+        threading.Event(),
+        threading.Event(),
+        CoordinatorLink.submit_result,
+    )
+
+    async def delay_result(link, submission):
+        has_result.set()
+        await asyncio.to_thread(wait_until, is_restored.is_set)
+        return await submit_result(link, submission)
+
+    monkeypatch.setattr(CoordinatorLink, "submit_result", delay_result)
+    lost = cluster.admin.get_campaign(cluster.start_campaign(Behavior(bugs={"bug": 1}), scenario_limit=1))
+    cluster.start_worker("worker-0")
+    wait_until(has_result.is_set)
+    restore_alone(cluster, tmp_path / "backup")
+    assert cluster.admin.list_campaigns() == []
+    is_restored.set()
+
+    [finding] = wait_until(cluster.list_finding_ids)
+    assert cluster.admin.get_finding(finding).build_set == lost.spec.build_set
+    digests = sorted(lost.verdict.builds.values())
+    assert sum(cluster.inspect_storage(name).builds == digests for name in STORAGE_NODES) >= 2
+    restarted = cluster.start_campaign(Behavior(bugs={"bug": 1}), scenario_limit=1)
+    assert cluster.admin.get_verdict(restarted).verdict == "blocked"
+
+
+def test_worker_cannot_register_builds_that_it_was_not_assigned(cluster, worker):
+    campaign = cluster.start_campaign(scenario_limit=4)
+    unit, digest = worker.take_task(tasks.ExploreTask), hashlib.sha256(b"other").hexdigest()
+    other = api.BuildSet("fake", 1, {"alpha": api.BuildReference(digest, "native")})
+    forged = msgspec.structs.replace(unit, build_set=other.get_id())
+    with pytest.raises(RequestError, match="does not exist"):
+        worker.submit_outcome(forged, tasks.Explored(ExploreResult(Statistics())), build_set=other)
+    with pytest.raises(RequestError, match="has not asked"):
+        cluster.send_request("coordinator-0", "worker", "PUT", f"/v1/work/builds/{digest}", b"other")
+    assert [status.id for status in cluster.admin.list_campaigns()] == [campaign]

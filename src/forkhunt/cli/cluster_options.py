@@ -10,6 +10,7 @@ import typer
 
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.transport.read_tokens import get_token_path
 from forkhunt.model.campaign import MAX_SEED
 from forkhunt.model.work import Strategy
 
@@ -74,7 +75,7 @@ def create_client(
 ) -> ClusterClient:
     """Return a client for the cluster in `directory`."""
     cluster = Cluster(directory, coordinators=coordinators or ())
-    return ClusterClient(cluster, choose_identity(cluster, identity))
+    return ClusterClient(cluster, choose_identity(cluster, identity), get_token_path(cluster))
 
 
 def expand_parameter(name: str, factory: Callable[..., object]) -> Callable[[Command], Command]:

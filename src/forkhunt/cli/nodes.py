@@ -94,7 +94,7 @@ def run_storage(node: ServerOptions) -> None:
 
 @options.expand_parameter("node", ServerOptions)
 def run_coordinator(node: ServerOptions) -> None:
-    """Run a coordinator. Its directory holds only a cache of builds, and how far it has read the log."""
+    """Run a coordinator. Its directory holds how far it has read the log, and a cache of builds."""
     from forkhunt.cluster.coordinator.http.server import serve_coordinator
     from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.web.assets import create_asset_routes

@@ -229,6 +229,8 @@ class Assignment(Struct):
     known: FeedSnapshot
     origin: BuildSet | None = None
     limits: ResultLimits = ResultLimits()
+    # Proves to any coordinator that an admin had started a campaign on `build_set`.
+    signature: str = ""
 
 
 class PollReply(Struct):
@@ -389,6 +391,9 @@ class Submission(Struct):
     unreported_cpu_seconds: CpuSeconds = 0.0
     work_seconds: CpuSeconds = 0.0
     required_lengths: Lengths = {}
+    # As in the `Assignment`. A restore can have lost them.
+    build_set: BuildSet | None = None
+    signature: str = ""
     release: str = RELEASE
 
 

@@ -14,6 +14,7 @@ from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
+from forkhunt.cluster.transport.read_tokens import TokenStore
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 
@@ -41,10 +42,15 @@ class _FileBody:
 
 
 class ClusterClient:
-    """Every request is idempotent, so one that is slow is also sent to the next coordinator."""
+    """Every request is idempotent, so one that is slow is also sent to the next coordinator.
 
-    def __init__(self, cluster: Cluster, identity: str):
+    No reply is older than an earlier one, unless the verdicts say that records were lost. With `token_path`,
+    that includes the replies to other processes (read_tokens.py).
+    """
+
+    def __init__(self, cluster: Cluster, identity: str, token_path: Path | None = None):
         tls = cluster.create_tls_context(identity)
+        self._tokens = TokenStore(token_path)
         self._coordinators = [ConnectionPool(tls, address, "coordinator") for address in cluster.coordinators]
         self._caller = HedgedCaller(self._coordinators)
 
@@ -151,7 +157,7 @@ class ClusterClient:
         # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
         pools = self._coordinators[::-1] if method == "GET" else self._coordinators
         return self._caller.call_servers(
-            pools, lambda pool: pool.send_request(method, path, body, timeout_s), hedge_delay_s
+            pools, lambda pool: pool.send_request(method, path, body, timeout_s, self._tokens), hedge_delay_s
         )
 
 

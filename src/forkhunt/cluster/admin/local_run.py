@@ -14,6 +14,7 @@ from forkhunt.cluster.admin.export import Exporter, open_exporter
 from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.config import CONFIG_NAME
 from forkhunt.cluster.host import disk
+from forkhunt.cluster.transport.read_tokens import get_token_path
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 from forkhunt.model.build import Build
@@ -54,7 +55,7 @@ def run_campaign(
             raise InputError(f"{running[0]} is running in {directory}; stop it with `forkhunt cluster down`")
         try:
             local.start_nodes()
-            client = ClusterClient(local.cluster, "admin")
+            client = ClusterClient(local.cluster, "admin", get_token_path(local.cluster))
             with open_exporter(client) as exporter:
                 watcher = _Watcher(local, client, exporter, spec.get_id(), builds)
                 local.call_when_available(partial(client.start_campaign, spec, builds))

@@ -10,6 +10,7 @@ from urllib3.exceptions import HTTPError, ProtocolError, SSLError
 
 from forkhunt.cluster.config import Endpoint
 from forkhunt.cluster.transport.errors import create_error
+from forkhunt.cluster.transport.read_tokens import TOKEN_HEADER, TokenStore
 from forkhunt.model.errors import UnavailableError
 
 # More concurrent requests open connections of their own: a queue here would delay each refusal in an outage.
@@ -26,11 +27,18 @@ class ConnectionPool:
         )
 
     def send_request(
-        self, method: str, path: str, body: bytes | Iterable[bytes] | None, timeout_s: float
+        self,
+        method: str,
+        path: str,
+        body: bytes | Iterable[bytes] | None,
+        timeout_s: float,
+        tokens: TokenStore | None = None,
     ) -> bytes:
         """Return the body of a successful reply. The request must be idempotent. Thread-safe."""
+        sent_tokens = tokens.get_tokens() if tokens else []
+        headers = {TOKEN_HEADER: " ".join(sent_tokens)} if sent_tokens else None
         send = partial(
-            self._pool.urlopen, method, path, body, retries=False, redirect=False, timeout=timeout_s
+            self._pool.urlopen, method, path, body, headers, retries=False, redirect=False, timeout=timeout_s
         )
         try:
             try:
@@ -45,4 +53,6 @@ class ConnectionPool:
             raise UnavailableError(f"{self._address}: {str(cause) or 'timed out'}") from None
         if response.status != 200:
             raise create_error(response.status, response.data, self._address)
+        if tokens and (token := response.headers.get(TOKEN_HEADER)):
+            tokens.replace_tokens(sent_tokens, token)
         return response.data

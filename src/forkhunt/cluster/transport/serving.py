@@ -49,6 +49,8 @@ class Call(NamedTuple):
     request: web.Request
     identity: Identity
     codec: ModuleType
+    # For a reply that is a value to encode.
+    reply_headers: dict[str, str]
 
     async def read_body(self, body_type: type[T]) -> T:
         """Return the decoded and validated body."""
@@ -153,11 +155,13 @@ async def serve_routes(
                 raise RequestError(403, f"role {identity.role} cannot {route.method} {request.path}")
             if route.max_upload_size and (request.content_length or 0) > route.max_upload_size:
                 raise RequestError(413, f"the request exceeds the limit of {route.max_upload_size} bytes")
-            reply = await route.handler(Call(request, identity, codec))
+            reply = await route.handler(call := Call(request, identity, codec, {}))
             if isinstance(reply, web.StreamResponse):
                 return reply
             content_type = "application/json" if codec is msgspec.json else "application/msgpack"
-            return web.Response(body=codec.encode(reply), content_type=content_type)
+            return web.Response(
+                body=codec.encode(reply), content_type=content_type, headers=call.reply_headers
+            )
 
         return handle_request
 

@@ -6,6 +6,7 @@ import secrets
 import socket
 import time
 from contextlib import AsyncExitStack, suppress
+from http import HTTPStatus
 from pathlib import Path
 from typing import Final, NamedTuple, get_args
 
@@ -108,6 +109,7 @@ class Agent:
         self._demands: dict[str, int] = {}
         # By held task: `Submission.required_lengths`.
         self._saved_lengths: dict[str, Lengths] = {}
+        self._assignments: dict[str, Assignment] = {}
         self._prefetched_ids: set[str] = set()
         self._failed_build_sets: set[str] = set()
         self._suspended_count = 0
@@ -140,6 +142,7 @@ class Agent:
                     if (task := assignment.task).id not in self._demands:
                         self._demands[task.id] = tasks.count_parts(task)
                         self._saved_lengths[task.id] = reply.lengths
+                        self._assignments[task.id] = assignment
                         self._prefetched_ids.add(task.build_set)
                         self._usage.record_event(task.build_set, "first_lease")
                         group.create_task(self._run_assignment(assignment))
@@ -192,7 +195,7 @@ class Agent:
         part_count = tasks.count_parts(task)
         parts = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
         if len(results := list(filter(None, parts))) < part_count:
-            del self._demands[task.id], self._saved_lengths[task.id]
+            self._release_task(task)
             self._has_capacity.set()
             return
         outcomes = [result.outcome for result in results]
@@ -215,7 +218,7 @@ class Agent:
             outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
             self._usage.record_event(task.build_set, "first_result")
             self._usage.record_event(task.build_set, "last_result")
-        del self._demands[task.id], self._saved_lengths[task.id]
+        self._release_task(task)
         self._task_counts[tasks.get_kind(task), "failed" if isinstance(outcome, Failed) else "completed"] += 1
         self._cpu_seconds += cpu_seconds
         if isinstance(outcome, Failed):
@@ -225,6 +228,9 @@ class Agent:
         else:
             self._consecutive_failure_count = 0
         self._has_capacity.set()
+
+    def _release_task(self, task: tasks.Task) -> None:
+        del self._demands[task.id], self._saved_lengths[task.id], self._assignments[task.id]
 
     async def _run_part(self, assignment: Assignment, part: int) -> _PartResult | None:
         """Return None if another worker has completed the task."""
@@ -343,10 +349,10 @@ class Agent:
                     self._name, attempt, task, part, cpu_seconds, unreported, work_seconds, required
                 )
                 with self._usage.track_wait("result_upload"):
-                    lengths = await self._link.submit_result(submission)
+                    lengths = await self._send_submission(submission)
                 # Another part of the unit can have been saved meanwhile.
                 self._saved_lengths[task.id] = unite_lengths([self._saved_lengths[task.id], lengths])
-        except RequestError as error:
+        except (RequestError, OSError) as error:
             if not isinstance(outcome, Failed):
                 return await self._submit(task, Failed(f"the result was rejected: {error}"), cpu_seconds)
         if campaign and coverage:
@@ -355,6 +361,19 @@ class Agent:
                 [self._saved_coverage.get(campaign, {}), coverage]
             )
         return outcome
+
+    async def _send_submission(self, submission: tasks.Submission) -> Lengths:
+        """After a restore, the coordinators can lack the build set of `submission`, and even its files."""
+        assignment = self._assignments[submission.task.id]
+        submission.build_set, submission.signature = assignment.build_set, assignment.signature
+        while True:
+            try:
+                return await self._link.submit_result(submission)
+            except RequestError as error:
+                if error.status != HTTPStatus.FAILED_DEPENDENCY:
+                    raise
+            for build in (await self._builds.fetch_builds(assignment.build_set)).values():
+                await self._link.upload_build(build)
 
     async def _back_off(self) -> None:
         """Suspend one executor, so that a faulty machine cannot fail tasks at full speed."""

@@ -39,6 +39,7 @@ from forkhunt.cluster.transport.peers import (
     discard_outcome,
 )
 from forkhunt.cluster.worker.pool import FeedVersion
+from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
 T = TypeVar("T")
@@ -201,6 +202,16 @@ class CoordinatorLink:
         await self._call(
             self._read_index, lambda peer: peer.download_blob(digest, store), DOWNLOAD_HEDGE_DELAY_S
         )
+
+    async def upload_build(self, build: Build) -> None:
+        """Send a lost build to a coordinator that has asked for it."""
+
+        async def send_file(peer: Peer) -> None:
+            with await asyncio.to_thread(build.path.open, "rb") as file:
+                async with peer.open_request("PUT", f"/v1/work/builds/{build.digest}", file):
+                    pass
+
+        await self._call(self._index, send_file, DOWNLOAD_HEDGE_DELAY_S)
 
     async def _post(
         self, index: int, path: str, body: object, reply_type: type[T], hedge_delay_s: float | None = None

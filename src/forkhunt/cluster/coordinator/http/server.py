@@ -21,14 +21,17 @@ from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
 from forkhunt.cluster.coordinator.http.progress import add_progress
 from forkhunt.cluster.coordinator.http.shedding import QueryShedder
+from forkhunt.cluster.coordinator.http.token_check import TokenChecker
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.cluster.coordinator.replication.high_water_mark import HighWaterMark
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.scheduling.lost_build_sets import BuildSetRecovery
 from forkhunt.cluster.coordinator.scheduling.recovery import recover_findings
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
 from forkhunt.cluster.coordinator.scheduling.tracker import BuildTracker
+from forkhunt.cluster.coordinator.signatures import Signer
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
@@ -82,12 +85,14 @@ class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
 async def serve_coordinator(
     cluster: Cluster, directory: Path, listener: socket.socket, page_routes: Sequence[Route] = ()
 ) -> None:
-    """Run a coordinator with its cache in `directory`, which the caller has locked, until cancelled."""
+    """Run a coordinator on `directory`, which the caller has locked, until cancelled."""
     tls = cluster.create_tls_context("coordinator", is_server=True)
     async with create_session(cluster, "coordinator") as session:
         nodes = connect_storage(session, cluster)
         state = CoordinatorState()
-        coordinator = Coordinator(nodes, state, directory, connect_coordinators(session, cluster))
+        coordinator = Coordinator(
+            nodes, state, directory, connect_coordinators(session, cluster), Signer(cluster)
+        )
         monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
         routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
         async with (
@@ -115,7 +120,12 @@ class Coordinator:
     """No handler answers from `state` before a majority read that began after its request."""
 
     def __init__(
-        self, nodes: Sequence[Peer], state: CoordinatorState, directory: Path, coordinators: Sequence[Peer]
+        self,
+        nodes: Sequence[Peer],
+        state: CoordinatorState,
+        directory: Path,
+        coordinators: Sequence[Peer],
+        signer: Signer,
     ):
         self.state = state
         self.log = ReplicatedLog(
@@ -124,10 +134,13 @@ class Coordinator:
             partial(apply_record, state),
             partial(recover_findings, state),
             lambda: state.restore_lengths,
+            state.frontier,
         )
         self.scheduler = Scheduler(self.log, state, coordinators)
         self._recorder = ResultRecorder(self.log, state)
         self._builds = BuildCache(directory / "builds", nodes)
+        self._recovery = BuildSetRecovery(self.log, state, self._builds, signer)
+        self._token_checker = TokenChecker(self.log, state, signer)
         self._tracker = BuildTracker(len(coordinators))
         self._feeds = FeedServer(self.log, state)
         self._decision_lock = asyncio.Lock()
@@ -156,12 +169,19 @@ class Coordinator:
             Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
             Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
             Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
+            Route("PUT", f"/v1/work/builds/{DIGEST_ROUTE}", WORKERS, self._put_lost_build, MAX_BUILD_SIZE),
         ]
-        serve_query = QueryShedder(self.log).serve_query
-        return [
-            route._replace(handler=partial(serve_query, route.handler)) if route.roles == READERS else route
-            for route in routes
-        ]
+        shedder = QueryShedder(self.log)
+
+        def wrap_handler(route: Route) -> Route:
+            handler = route.handler
+            if route.roles in (READERS, ADMINS):
+                handler = partial(self._token_checker.serve_call, handler)
+            if route.roles == READERS:
+                handler = partial(shedder.serve_query, handler)
+            return route._replace(handler=handler)
+
+        return list(map(wrap_handler, routes))
 
     async def _read_campaign(self, call: Call) -> CampaignState:
         await self.log.synchronize()
@@ -274,6 +294,11 @@ class Coordinator:
         await self._builds.receive_build(digest, call.request.content.iter_any())
         return {"digest": digest}
 
+    async def _put_lost_build(self, call: Call) -> dict[str, str]:
+        if (digest := call.request.match_info["digest"]) not in self._recovery.requested_digests:
+            raise RequestError(403, f"this coordinator has not asked for build {digest}")
+        return await self._put_build(call)
+
     async def _start_campaign(self, call: Call) -> api.CampaignStatus:
         spec = await call.read_body(api.CampaignSpec)
         request_id = call.read_query(_StartQuery).request_id
@@ -371,7 +396,10 @@ class Coordinator:
         await _require_same_release(call)
         poll = await call.read_body(PollRequest)
         poll.campaign = poll.campaign and self.state.resolve_campaign_id(poll.campaign)
-        return await self.scheduler.serve_poll(poll)
+        reply = await self.scheduler.serve_poll(poll)
+        for assignment in reply.assignments:
+            self._recovery.sign_assignment(assignment)
+        return reply
 
     async def _record_submission(self, call: Call) -> Lengths:
         call = call._replace(request=call.request.clone(client_max_size=MAX_SUBMISSION_SIZE))
@@ -380,6 +408,7 @@ class Coordinator:
         fleet = self.scheduler.fleet
         fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
         try:
+            await self._recovery.restore_build_set(submission)
             await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
         except (InputError, UnavailableError, OSError):
             raise

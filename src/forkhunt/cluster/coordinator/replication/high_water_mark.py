@@ -1,7 +1,7 @@
 """Detects, across a coordinator's restart, that the storage nodes have lost records which it had read.
 
-Storage nodes cannot tell if all their directories are old or empty. The mark is only evidence: without
-it, a coordinator works as well.
+Storage nodes cannot tell if all their directories are old or empty. The mark is evidence that cannot be
+recomputed, although a coordinator starts without it.
 """
 
 import asyncio
@@ -29,9 +29,21 @@ WRITE_INTERVAL_S: Final = 1.0
 _logger = logging.getLogger(__name__)
 
 
-class _Mark(msgspec.Struct):
+class Mark(msgspec.Struct):
+    """A prefix of the log that someone has read, and the restores in it."""
+
     applied: Lengths = {}
     restore_ids: set[str] = set()
+
+    def is_explained_by(self, state: CoordinatorState) -> bool:
+        """Test whether `state` has the prefix, or a later restore that stands for its loss."""
+        if covers_lengths(state.applied, self.applied):
+            return True
+        restore_ids = state.restores.keys() - self.restore_ids
+        if not self.restore_ids <= state.restores.keys():
+            # The log predates a restore that the mark knows, so its own can be old, and waived long ago.
+            restore_ids = restore_ids.difference(*state.waivers.values())
+        return bool(restore_ids)
 
 
 class HighWaterMark:
@@ -44,16 +56,16 @@ class HighWaterMark:
         self._state = state
         self._is_validated = self._is_loss_queued = False
         self._write_lock = threading.Lock()
-        self._mark = _Mark()
+        self._mark = Mark()
         with suppress(OSError, zlib.error, msgspec.DecodeError):
-            self._mark = msgspec.msgpack.decode(zlib.decompress(self._path.read_bytes()), type=_Mark)
+            self._mark = msgspec.msgpack.decode(zlib.decompress(self._path.read_bytes()), type=Mark)
 
     def validate_state(self) -> None:
         """After a majority read, raise `UnavailableError` until any loss since the mark forbids `clean`."""
-        state, mark = self._state, self._mark
+        state = self._state
         if self._is_validated:
             return
-        if covers_lengths(state.applied, mark.applied) or self._has_later_restore():
+        if self._mark.is_explained_by(state):
             self._is_validated = True
             return
         if not self._is_loss_queued:
@@ -73,17 +85,10 @@ class HighWaterMark:
             self._advance_mark()
             self._write_mark()
 
-    def _has_later_restore(self) -> bool:
-        restore_ids = self._state.restores.keys() - self._mark.restore_ids
-        if not self._mark.restore_ids <= self._state.restores.keys():
-            # The log predates a restore that the mark knows, so its own can be old, and waived long ago.
-            restore_ids = restore_ids.difference(*self._state.waivers.values())
-        return bool(restore_ids)
-
     def _advance_mark(self) -> bool:
         previous = self._mark
         if self._is_validated:
-            self._mark = _Mark(dict(self._state.applied), set(self._state.restores))
+            self._mark = Mark(dict(self._state.applied), set(self._state.restores))
         return self._mark != previous
 
     def _write_mark(self) -> None:

@@ -65,9 +65,12 @@ class ReplicatedLog:
         apply_record: Callable[[Position, LogRecord], None],
         recover_orphans: Callable[["ReplicatedLog", Lengths], Awaitable[None]],
         get_restore_lengths: Callable[[], Lengths] = dict,
+        frontier: set[int] | None = None,
     ):
         self.stream = create_stream_id()
         self.applied = applied
+        # As `CoordinatorState.frontier`.
+        self._frontier = set() if frontier is None else frontier
         self._nodes = nodes
         self._links = [_Link(node) for node in nodes]
         self._read_slots = asyncio.Semaphore(tuning.MAX_STORAGE_READS)
@@ -355,6 +358,10 @@ class ReplicatedLog:
                     if not covers_lengths(self.applied, envelope.dependencies):
                         break
                     self._apply_record((stream, index), envelope.record)
+                    self._frontier -= {
+                        key for key, end in envelope.dependencies.items() if end == self.applied.get(key)
+                    }
+                    self._frontier.add(stream)
                     self.applied[stream] = index + 1
                     self._applied_count += 1
                     has_progressed = True

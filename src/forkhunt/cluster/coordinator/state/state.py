@@ -363,6 +363,8 @@ class CoordinatorState(Struct, dict=True):
     """`findings` holds the first saved occurrence of each finding, and `finding_ids` its sorted keys."""
 
     applied: Lengths = field(default_factory=dict)
+    # The streams on whose last applied record no other depends. A log with those has all of `applied`.
+    frontier: set[int] = set()
     campaigns: dict[str, CampaignState] = {}
     builds: dict[str, BuildState] = {}
     findings: dict[str, OccurrenceSaved] = {}
@@ -413,9 +415,10 @@ class CoordinatorState(Struct, dict=True):
         return CampaignIndex(open_campaigns, list(latest.values()))
 
     def replace_content(self, other: "CoordinatorState") -> None:
-        """Take over the fields of `other`. No record has been applied yet, and the log shares `applied`."""
+        """Take over the fields of `other`. No record has been applied yet, and the log shares two fields."""
         self.applied.update(other.applied)
-        for name in set(self.__struct_fields__) - {"applied"}:
+        self.frontier.update(other.frontier)
+        for name in set(self.__struct_fields__) - {"applied", "frontier"}:
             setattr(self, name, getattr(other, name))
         self.__dict__.clear()
 

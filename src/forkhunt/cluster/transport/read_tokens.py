@@ -1,0 +1,103 @@
+"""A client's memory of the log that its replies came from (docs/promises.md, "Old copies").
+
+Old copies of all directories are a valid earlier state of a cluster, so only a client can show the loss.
+A token is opaque. A reply's token stands for all those that its request carried.
+"""
+
+import fcntl
+import hashlib
+import logging
+import os
+import re
+import threading
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Final
+
+from platformdirs import user_state_path
+
+from forkhunt.cluster.config import Cluster
+from forkhunt.files.atomic_file import PRIVATE_MODE, write_atomically
+from forkhunt.model.errors import InputError
+
+TOKEN_HEADER: Final = "Forkhunt-Token"
+PATH_VARIABLE: Final = "FORKHUNT_TOKEN_FILE"
+# Each concurrent request can leave a token. Beyond this many, the oldest are dropped.
+MAX_TOKEN_COUNT: Final = 16
+_TOKEN_PATTERN: Final = re.compile(r"[\w=-]+\.[0-9a-f]+", re.ASCII)
+
+_logger = logging.getLogger(__name__)
+
+
+class TokenStore:
+    """Thread-safe. With a `path`, the tokens outlast the process, and other processes share them."""
+
+    def __init__(self, path: Path | None = None):
+        self._path = path
+        self._lock = threading.Lock()
+        self._tokens = _read_tokens(path) if path else []
+
+    def get_tokens(self) -> list[str]:
+        """Return what the next request must carry."""
+        return self._tokens
+
+    def replace_tokens(self, sent: Collection[str], received: str) -> None:
+        """Keep the token of a reply instead of the `sent` ones."""
+
+        def update_list(tokens: list[str]) -> list[str]:
+            kept = [token for token in tokens if token not in sent and token != received]
+            return [*kept, received][-MAX_TOKEN_COUNT:]
+
+        with self._lock:
+            previous, self._tokens = self._tokens, update_list(self._tokens)
+            if self._path is None or self._tokens == previous:
+                return
+            try:
+                with _lock_directory(self._path.parent):
+                    text = "".join(f"{token}\n" for token in update_list(_read_tokens(self._path)))
+                    write_atomically(self._path, text.encode(), PRIVATE_MODE)
+            except OSError as error:
+                _logger.warning(
+                    "cannot write %s; set %s to a writable file: %s", self._path, PATH_VARIABLE, error
+                )
+                self._path = None
+
+
+def get_token_path(cluster: Cluster) -> Path:
+    """Return the user's file for `cluster`. It is outside that directory, which an old copy can replace."""
+    if text := os.environ.get(PATH_VARIABLE):
+        return Path(text)
+    authority = b""
+    with suppress(OSError):  # The TLS context reports it.
+        # Revocations follow the first certificate.
+        authority = cluster.get_identity_path("ca").read_bytes().partition(b"-----END")[0]
+    # A copy of a local cluster in another directory is a cluster of its own.
+    location = os.fsencode(cluster.directory.resolve()) if cluster.automatic_ports else b""
+    digest = hashlib.sha256(b"".join(authority.split()) + location).hexdigest()
+    return user_state_path("forkhunt") / "tokens" / digest[:32]
+
+
+def _read_tokens(path: Path) -> list[str]:
+    try:
+        tokens = path.read_text(encoding="utf-8-sig", errors="replace").split()
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except OSError as error:
+        raise InputError(
+            f"cannot read {path}: {error.strerror}; set {PATH_VARIABLE} to another file"
+        ) from None
+    if not all(map(_TOKEN_PATTERN.fullmatch, tokens)):
+        raise InputError(f"{path} is not a file of forkhunt tokens; delete it, or set {PATH_VARIABLE}")
+    return tokens
+
+
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    directory.mkdir(parents=True, exist_ok=True)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,142 @@
+"""Clients remember the log that they have seen, so old copies of all directories give no stale `clean`."""
+
+import base64
+import configparser
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes
+from test_backup_commands import assert_clean_after_one_waiver, start_servers
+from test_commands import call_command  # noqa: F401
+from test_restore import restore_alone, stop_after_repair
+
+from forkhunt.cluster.admin.backup import create_backup
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.coordinator.replication.high_water_mark import Mark
+from forkhunt.cluster.transport import read_tokens
+from forkhunt.cluster.transport.certificates import renew_certificate
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.model.errors import InputError
+
+# ruff: noqa: F811
+
+
+def save_copy(cluster, path):
+    stop_after_repair(cluster)
+    shutil.copytree(cluster.directory, path)
+    start_servers(cluster)
+
+
+def restore_copy(cluster, path):
+    """The harness's own client forgets what it has seen."""
+    stop_after_repair(cluster)
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(path, cluster.directory)
+    cluster.admin = ClusterClient(cluster.config, "admin")
+    start_servers(cluster)
+
+
+def get_loss_subject(verdict):
+    [subject] = [reason["subject"] for reason in verdict["reasons"] if reason["code"] == "restored"]
+    return subject
+
+
+@pytest.mark.parametrize("is_ci_job", [False, True])
+def test_command_remembers_what_an_earlier_command_has_seen(
+    cluster, worker, call, tmp_path, monkeypatch, is_ci_job
+):
+    campaign = worker.run_clean_campaign()
+    save_copy(cluster, tmp_path / "copy")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    if is_ci_job:
+        monkeypatch.setenv(read_tokens.PATH_VARIABLE, str(tmp_path / "token"))
+    call("gate", campaign, "--identity", "reader", expected_code=3)
+    restore_copy(cluster, tmp_path / "copy")
+    assert cluster.admin.get_verdict(campaign).verdict == "clean"
+    if is_ci_job:  # The next job has only the file, which a Windows runner has saved.
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-home"))
+        (tmp_path / "token").write_text((tmp_path / "token").read_text(), "utf-8-sig", newline="\r\n")
+
+    subject = get_loss_subject(call("gate", campaign, "--identity", "reader", expected_code=3))
+    assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored"}
+    assert_clean_after_one_waiver(call, campaign, subject)
+
+
+def test_token_from_before_a_deliberate_restore_adds_no_second_reason(cluster, worker, call, tmp_path):
+    campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    call("gate", campaign, expected_code=3)
+    restore_alone(cluster, tmp_path / "backup")
+    assert_clean_after_one_waiver(call, campaign, get_loss_subject(call("gate", campaign, expected_code=3)))
+
+
+def test_job_that_repeats_its_token_needs_one_waiver(cluster, worker, call, tmp_path, monkeypatch):
+    """The token knows a restore that the old copy lacks."""
+    monkeypatch.setenv(read_tokens.PATH_VARIABLE, str(path := tmp_path / "token"))
+    campaign = worker.run_clean_campaign()
+    save_copy(cluster, tmp_path / "copy")
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    restore_alone(cluster, tmp_path / "backup")
+    call("gate", campaign, expected_code=3)
+    token = path.read_text()
+    restore_copy(cluster, tmp_path / "copy")
+    assert_clean_after_one_waiver(call, campaign, get_loss_subject(call("gate", campaign, expected_code=3)))
+    path.write_text(token)
+    assert call("gate", campaign)["verdict"] == "clean"
+
+
+def test_unsigned_token_refuses_only_its_own_request(cluster, worker, tmp_path):
+    campaign, path = worker.run_clean_campaign(), tmp_path / "token"
+    path.write_bytes(base64.urlsafe_b64encode(msgspec.msgpack.encode(Mark({7: 1}))) + b".00")
+    with pytest.raises(RequestError, match="records that the cluster lacks"):
+        ClusterClient(cluster.config, "reader", path).get_verdict(campaign)
+    path.write_text("AAAA.00")
+    with pytest.raises(RequestError, match="invalid Forkhunt-Token"):
+        ClusterClient(cluster.config, "reader", path).get_verdict(campaign)
+    path.write_text("duration = 72h")
+    with pytest.raises(InputError, match="is not a file of forkhunt tokens"):
+        ClusterClient(cluster.config, "reader", path)
+    assert cluster.admin.get_verdict(campaign).verdict == "clean"
+
+
+def test_token_stays_short_and_valid_over_restarts_and_a_renewal(cluster, worker, tmp_path):
+    campaign, path = worker.run_clean_campaign(), tmp_path / "token"
+    for seed in range(4):
+        assert ClusterClient(cluster.config, "reader", path).get_verdict(campaign).campaign == campaign
+        cluster.stop_nodes(*COORDINATORS)
+        renew_certificate(cluster.directory / "tls", "coordinator")
+        cluster.start_nodes(COORDINATORS[0])
+        cluster.wait_until_ready()
+        cluster.start_campaign(seed=seed + 1)
+        cluster.start_nodes(*COORDINATORS[1:])
+        cluster.wait_until_ready()
+    [token] = path.read_text().split()
+    mark = msgspec.msgpack.decode(base64.urlsafe_b64decode(token.partition(".")[0]), type=Mark)
+    assert len(mark.applied) == 1 < len(cluster.inspect_storage(STORAGE_NODES[0]).lengths)
+
+
+def test_concurrent_replies_keep_each_other_s_tokens(tmp_path):
+    first, second = (read_tokens.TokenStore(tmp_path / "token") for _ in range(2))
+    first.replace_tokens([], "a.0")
+    second.replace_tokens([], "b.0")
+    assert read_tokens.TokenStore(tmp_path / "token").get_tokens() == ["a.0", "b.0"]
+    first.replace_tokens(["a.0"], "c.0")
+    assert read_tokens.TokenStore(tmp_path / "token").get_tokens() == ["b.0", "c.0"]
+
+
+def test_unwritable_token_file_is_named_and_costs_no_reply(tmp_path, caplog):
+    (tmp_path / "file").touch()
+    store = read_tokens.TokenStore(tmp_path / "file/token")
+    store.replace_tokens([], "a.0")
+    assert store.get_tokens() == ["a.0"]
+    assert read_tokens.PATH_VARIABLE in caplog.text
+
+
+def test_systemd_keeps_the_high_water_mark_as_state():
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(Path(__file__).parents[2] / "deploy/forkhunt-coordinator@.service")
+    service = unit["Service"]
+    assert f"--data-dir /var/lib/{service['StateDirectory']}/" in service["ExecStart"]
