@@ -150,7 +150,7 @@ def test_completion_after_a_freeze_counts_neither_the_freeze_nor_the_idle_execut
 def test_restarted_worker_does_not_raise_the_peak():
     fleet, counts = Fleet(), []
     for name in ("host/old", "host/new", "host/new", "host/old"):
-        fleet.register_poll(tasks.PollRequest(name, 4, 0, []))
+        fleet.register_poll(tasks.PollRequest(name, 4, 0, []), 0.0)
         counts.append(fleet.count_concurrent_executors()[None])
     assert counts == [4, 4, 4, 8]
 

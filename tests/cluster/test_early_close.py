@@ -84,7 +84,7 @@ def test_campaigns_that_an_earlier_release_closed_too_early_are_completed(upgrad
 def add_unit(state: CoordinatorState, elapsed_s: float, work_s: float, *, is_legacy: bool = False) -> None:
     """Issue and complete a unit. An earlier release had ten executors, and this one has one."""
     campaign, fleet, stream = state.campaigns["campaign"], Fleet(), 1 if is_legacy else 2
-    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []))
+    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []), 0.0)
     unit = UnitPlanner(state, fleet, campaign, stream).create_unit(poll)
     peak_fleet = (0, 10) if is_legacy else (1, 1)
     apply_record(state, (stream, 0), records.UnitIssued(unit, elapsed_s, 0, peak_fleet, not is_legacy))

@@ -11,8 +11,9 @@ from forkhunt.cluster import records, tasks
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
 from forkhunt.cluster.coordinator.scheduling.shares import Shares
+from forkhunt.cluster.coordinator.state.hints import Queue
 from forkhunt.cluster.coordinator.state.reducer import apply_record
-from forkhunt.cluster.coordinator.state.state import CoordinatorState, Queue
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
 

@@ -1,5 +1,7 @@
 """Beyond a limit, a unit stands for its hits. Later builds regenerate them, or the verdict says why not."""
 
+from random import Random
+
 import fake_engine
 import msgspec
 import pytest
@@ -144,9 +146,9 @@ def test_corpus_traffic_does_not_grow_with_the_fleet(tmp_path, worker_count):
     spec = create_spec(fake_engine.write_builds(tmp_path, Behavior()))
     apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
     for index in range(worker_count):
-        fleet.register_poll(poll := tasks.PollRequest(f"{index}", 8, 0, [f"unit-{index}"]))
+        fleet.register_poll(poll := tasks.PollRequest(f"{index}", 8, 0, [f"unit-{index}"]), 0.0)
     unit = planner.UnitPlanner(state, fleet, state.campaigns["campaign"], 1).create_unit(poll)
-    limits = planner.choose_result_limits(state, fleet, unit)
+    limits = planner.choose_result_limits(state, fleet, unit, Random(0))
     record = CorpusEntry(b"", (1,), b"record")
     outcome = tasks.Explored(ExploreResult(Statistics(), (record, *[CorpusEntry(bytes(1), (2,))] * 10_000)))
     first, *entries = results.pack_part(outcome, 0, limits).result.corpus

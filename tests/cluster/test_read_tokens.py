@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes
-from test_backup_commands import assert_clean_after_one_waiver, start_servers
+from test_backup_commands import assert_clean_after_one_waiver, call, start_servers  # noqa: F401
 from test_commands import call_command  # noqa: F401
 from test_restore import restore_alone, stop_after_repair
 

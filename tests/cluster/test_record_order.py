@@ -109,7 +109,7 @@ class ConcurrentWriters:
         if campaign.close_reason:
             return
         fleet, executor_count = Fleet(), self._random.choice([2, 5, 200])
-        fleet.register_poll(poll := tasks.PollRequest("host/1", executor_count, executor_count, []))
+        fleet.register_poll(poll := tasks.PollRequest("host/1", executor_count, executor_count, []), 0.0)
         if reason := planner.get_close_reason(campaign, 0.0):
             self._append_record(records.CampaignClosed(campaign.id, reason, 0.0, campaign.resume_count, True))
         elif unit := planner.UnitPlanner(state, fleet, campaign, self._stream).create_unit(poll):
@@ -212,7 +212,7 @@ def issue_first_unit_twice(
     state, fleet = CoordinatorState(), Fleet()
     apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
     campaign = state.campaigns["campaign"]
-    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []))
+    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []), 0.0)
     units = {
         stream: planner.UnitPlanner(state, fleet, campaign, stream).create_unit(poll) for stream in (2, 3)
     }

@@ -10,6 +10,7 @@ from cluster_harness import ScriptedWorker
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.scheduling.policy import SchedulingPolicy
 from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
 from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
@@ -85,7 +86,7 @@ def test_closed_campaign_analyzes_its_last_candidates_on_all_executors(cluster, 
 
 
 def test_second_scheduler_repeats_a_unit_of_the_first_only_once_it_is_overdue(cluster, worker, monkeypatch):
-    monkeypatch.setattr(Scheduler, "_can_take_over", lambda _: True)
+    monkeypatch.setattr(SchedulingPolicy, "_can_take_over", lambda *_: True)
     cluster.start_campaign(scenario_limit=None)
     unit = worker.take_task(tasks.ExploreTask)
     visitor = ScriptedWorker(cluster, "other/1", "coordinator-1")

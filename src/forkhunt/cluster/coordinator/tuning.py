@@ -52,6 +52,9 @@ LOST_LEASES_PER_FAILURE: Final = 4
 # In a large fleet, polls are collected for up to this long and served together.
 MAX_PASS_INTERVAL_S: Final = 0.05
 PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
+# Of the build sets whose verdict is not awaited, a pass serves this many with checks, and visits that many.
+MAX_SERVED_OLD_BUILD_SETS: Final = 16
+MAX_OLD_VISITS: Final = 256
 # A task is quarantined after this many failures, so that it cannot occupy the fleet.
 MAX_ATTEMPTS: Final = 3
 # A duration advances in real time from this fraction of the peak fleet on. The rest is time between tasks.
@@ -155,6 +158,8 @@ MAX_FAILED_REGENERATIONS: Final = 16
 FINDINGS_PER_STEP: Final = 25
 # The same for lists of campaigns, each of whose statuses visits every build set. About 30 ms.
 BUILD_SET_VISITS_PER_STEP: Final = 2000
+# Beside the active campaigns, this many have metrics, so that a scrape sees their final verdicts.
+RECENT_CAMPAIGN_METRIC_COUNT: Final = 20
 # Bounds the memory for indexes, each of which covers all findings.
 MAX_CACHED_INDEXES: Final = 8
 # Probing opens a connection to every server, so all readers share one probe.

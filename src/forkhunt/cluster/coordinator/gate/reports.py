@@ -146,11 +146,9 @@ def _group_by_symptom(state: CoordinatorState, campaign: CampaignState) -> list[
     names = {digest: name for name, digest in current_digests.items()}
     groups: dict[object, list[ApplicableReport]] = {}
     for builds in sorted(
-        state.builds.values(),
+        state.get_activity().get_evidence(current).reporting.values(),
         key=lambda item: (item is not current, item.digest_key != current.digest_key, item.id),
     ):
-        if builds.build_set.protocol != current.build_set.protocol:
-            continue
         digests = _get_digests(builds)
         for report in sorted(
             builds.reports.values(), key=lambda item: (item.is_variant, item.report, item.id)

@@ -25,7 +25,7 @@ def is_task_feed(state: CoordinatorState, request: FeedRequest) -> bool:
     if not reruns.is_regeneration(task):
         return False
     # It runs a unit of its origin again, with any generation of that campaign's corpus.
-    campaigns = (item for item in state.campaigns.values() if item.build_set == task.origin)
+    campaigns = state.campaign_index.list_campaigns(task.origin)
     return name == task.origin or any(name.startswith(item.get_corpus_name()) for item in campaigns)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterator
+from itertools import islice
 from typing import Final, get_args
 
 from prometheus_client import Metric
@@ -17,6 +18,7 @@ from forkhunt.cluster.coordinator.http.finding_index import FindingIndex, GroupQ
 from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
+from forkhunt.cluster.coordinator.scheduling.shares import find_awaited_builds
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
 from forkhunt.cluster.transport.serving import Call, Route
@@ -29,6 +31,14 @@ _CAMPAIGN_COUNTERS: Final = {
     "stalls": "stall_count",
     "client_failures": "client_failure_count",
 }
+
+
+def select_exported_campaigns(state: CoordinatorState) -> list[str]:
+    """Return the open campaigns, the most recent ones, and the last of each other active build set."""
+    index, active = state.campaign_index, find_awaited_builds(state) | state.get_activity().busy
+    campaigns = [*index.list_open(), *(index.list_campaigns(key)[-1] for key in active)]
+    recent_ids = islice(reversed(state.campaigns), tuning.RECENT_CAMPAIGN_METRIC_COUNT)
+    return sorted({*recent_ids, *(campaign.id for campaign in campaigns)})
 
 
 class Monitor:
@@ -84,7 +94,9 @@ class Monitor:
         statuses: list[api.CampaignStatus] | None
         try:
             await self._log.synchronize()
-            statuses = await read_statuses(self._state, list(self._state.campaigns), self._read_status)
+            statuses = await read_statuses(
+                self._state, select_exported_campaigns(self._state), self._read_status
+            )
         except UnavailableError:
             statuses = None  # Without a majority, no verdict is exported: the last one could be stale.
         worker_count, executor_count = self._scheduler.count_workers()

@@ -42,9 +42,11 @@ def _describe_activity(state: CoordinatorState, status: CampaignStatus) -> str:
     parts = [f"{text} ({counts[kind]:,} left)" for kind, text in _ACTIVITIES.items() if kind in counts]
     if status.close_reason is not None:
         campaign = state.campaigns[status.id]
-        build_sets = {builds.id for builds in state.get_equivalent_builds(campaign.build_set)}
-        for other in () if campaign.open_unit_count else state.campaigns.values():
-            if other.build_set in build_sets and (other.open_unit_count or other.close_reason is None):
+        all_builds = () if campaign.open_unit_count else state.get_equivalent_builds(campaign.build_set)
+        for other in (
+            item for builds in all_builds for item in state.campaign_index.list_campaigns(builds.id)
+        ):
+            if other.open_unit_count or other.close_reason is None:
                 return f"finished; the verdict waits for {other.id}, which tests the same builds"
         return ", ".join(parts) or "waiting for the last tasks"
     if status.statistics.scenario_count:

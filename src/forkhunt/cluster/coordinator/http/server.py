@@ -206,7 +206,7 @@ class Coordinator:
             self.state.applied, *self.scheduler.count_workers(), unreachable_storage=unreachable
         )
         if call.identity.role in (*ADMINS, "coordinator"):
-            health.workers = self.scheduler.fleet.describe_workers()
+            health.workers = self.scheduler.describe_workers()
             health.orphan_lengths = self.log.get_orphan_lengths()
         return health
 

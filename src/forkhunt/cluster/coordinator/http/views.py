@@ -69,14 +69,14 @@ def describe_campaign(
     # Triage on any builds can save a finding, which these builds then have to be rechecked for.
     has_triage = any(
         any(other.get_tasks(item) for item in TRIAGE_TASK_TYPES) or other.find_confirmed_occurrences()
-        for other in state.builds.values()
+        for other in state.get_activity().busy.values()
     )
     is_settled = campaign.close_reason is not None and not kinds and not has_triage
     is_settled = is_settled and not any(
         reruns.delays_settlement(state, other, origin)
         for origin in state.get_equivalent_builds(builds.id)
-        if origin.kept_batch_count
-        for other in state.builds.values()
+        if origin.kept_batch_count and not reruns.is_blocked(state, origin)
+        for other in reruns.select_builds_with_checks(state, list(state.get_activity().backlog))
     )
     failures = [builds.failures[task_id][-1].failure for task_id in builds.quarantined]
     build_error = next((failure.message for failure in failures if failure.is_build_error), None)

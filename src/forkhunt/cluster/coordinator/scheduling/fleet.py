@@ -1,13 +1,20 @@
 """The workers that poll this coordinator, and their leases. Losing this state only repeats work."""
 
-import time
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection, Sequence
 from itertools import chain
 
 from forkhunt.cluster.api import WorkerStatus
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
 from forkhunt.cluster.tasks import PollRequest, get_host
+
+
+def get_checked_build_set(task_id: str) -> str | None:
+    """Return the build set of a recheck or a rerun. Its id has the form KIND-...-builds-DIGEST."""
+    if task_id.partition("-")[0] not in CHECK_KINDS:
+        return None
+    return "-".join(task_id.rsplit("-", 2)[1:])
 
 
 class Fleet:
@@ -20,8 +27,11 @@ class Fleet:
         self.unreported_cpu_seconds = 0.0
         # The number of workers with each `PollRequest.campaign`.
         self.campaign_filters: Counter[str | None] = Counter()
-        # Until then, further workers may still be on their way from another coordinator.
-        self.complete_at = 0.0
+        # False while further workers may still be on their way from another coordinator.
+        self.is_complete = True
+        # The leased rechecks and reruns: in all, and by kind and build set.
+        self.check_count = 0
+        self._check_counts: Counter[tuple[str, str]] = Counter()
         # The workers of other coordinators, which can confirm findings too (remote_workers.py).
         self.remote_workers: list[PollRequest] = []
         self._poll_times: dict[str, float] = {}
@@ -35,7 +45,15 @@ class Fleet:
         """The heartbeat period. It grows with the fleet, so that the total rate stays bounded."""
         return max(tuning.MIN_POLL_INTERVAL_S, len(self.workers) / tuning.POLLS_PER_SECOND)
 
-    def register_poll(self, poll: PollRequest) -> None:
+    def get_wait_s(self, poll: PollRequest) -> float:
+        """Return how long `poll` waits for a task."""
+        return min(self.poll_interval_s, poll.interval_s) if poll.free_count else 0.0
+
+    def count_checks(self, build_set: str, kinds: Collection[str] = CHECK_KINDS) -> int:
+        """Return the number of leased checks of `kinds` on `build_set`."""
+        return sum(self._check_counts[kind, build_set] for kind in kinds)
+
+    def register_poll(self, poll: PollRequest, now: float) -> None:
         """Renew a worker. A lease that it does not list, as after a lost reply, is released."""
         self._poll_count += 1
         first_poll = self._poll_count
@@ -45,12 +63,13 @@ class Fleet:
         self._poll_spans[poll.worker] = first_poll, self._poll_count
         self.workers[poll.worker] = poll
         interval_s = max(self.poll_interval_s, poll.interval_s)
-        self._poll_times[poll.worker] = now = time.monotonic()
+        self._poll_times[poll.worker] = now
         self._deadlines[poll.worker] = now + tuning.MISSED_POLL_LIMIT * interval_s
         self.campaign_filters[poll.campaign] += 1
         self.executor_count += poll.executor_count
         self.unreported_cpu_seconds += poll.unreported_cpu_seconds
-        self.leases.update(dict.fromkeys(poll.held, poll.worker))
+        for task_id in poll.held:
+            self._add_lease(task_id, poll.worker)
 
     def count_concurrent_executors(self) -> Counter[str | None]:
         """Return, by campaign filter, the executors that were certainly alive at one moment.
@@ -63,9 +82,8 @@ class Fleet:
             counts[poll.campaign] += poll.executor_count if self._poll_spans[worker][0] <= moment else 0
         return counts
 
-    def describe_workers(self) -> dict[str, WorkerStatus]:
+    def describe_workers(self, now: float) -> dict[str, WorkerStatus]:
         """Return the status of each worker, by name."""
-        now = time.monotonic()
         return {
             worker: WorkerStatus(
                 poll.executor_count, now - self._poll_times[worker], poll.campaign, poll.failed_build_sets
@@ -76,7 +94,7 @@ class Fleet:
     def grant_lease(self, poll: PollRequest, task_id: str) -> None:
         """Reserve a task for the worker whose latest poll is `poll`."""
         poll.held.append(task_id)
-        self.leases[task_id] = poll.worker
+        self._add_lease(task_id, poll.worker)
 
     def update_cpu_seconds(self, worker: str, unreported_cpu_seconds: float) -> None:
         """Record the CPU time that the tasks in progress on `worker` have used."""
@@ -84,10 +102,10 @@ class Fleet:
             self.unreported_cpu_seconds += unreported_cpu_seconds - poll.unreported_cpu_seconds
             poll.unreported_cpu_seconds = unreported_cpu_seconds
 
-    def expire_workers(self) -> list[PollRequest]:
+    def expire_workers(self, now: float) -> list[PollRequest]:
         """Forget the workers that have stopped polling, and return their last polls."""
         expired = []
-        while self.workers and self._deadlines[worker := next(iter(self.workers))] < time.monotonic():
+        while self.workers and self._deadlines[worker := next(iter(self.workers))] < now:
             expired.append(self._remove_worker(worker))
         return expired
 
@@ -107,7 +125,7 @@ class Fleet:
             return True
         polls = chain(self.workers.values(), self.remote_workers)
         farther = (poll for poll in polls if get_distance(poll.worker) > get_distance(worker))
-        return time.monotonic() >= self.complete_at and not any(map(is_capable, farther))
+        return self.is_complete and not any(map(is_capable, farther))
 
     def has_other_host(self, host: str, build_set: str) -> bool:
         """Return whether a worker of this coordinator on another machine than `host` can run `build_set`."""
@@ -115,6 +133,18 @@ class Fleet:
             get_host(name) != host and build_set not in poll.failed_build_sets
             for name, poll in self.workers.items()
         )
+
+    def _add_lease(self, task_id: str, worker: str) -> None:
+        if task_id not in self.leases:
+            self._count_lease(task_id, 1)
+        self.leases[task_id] = worker
+
+    def _count_lease(self, task_id: str, change: int) -> None:
+        if build_set := get_checked_build_set(task_id):
+            self.check_count += change
+            self._check_counts[key := (task_id.partition("-")[0], build_set)] += change
+            if not self._check_counts[key]:
+                del self._check_counts[key]
 
     def _remove_worker(self, worker: str) -> PollRequest:
         poll = self.workers.pop(worker)
@@ -125,4 +155,5 @@ class Fleet:
         for task_id in poll.held:
             if self.leases.get(task_id) == worker:
                 del self.leases[task_id]
+                self._count_lease(task_id, -1)
         return poll

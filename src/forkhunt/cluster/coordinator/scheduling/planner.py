@@ -1,18 +1,19 @@
 """Decides which tasks to run next, and how large new units are (journal/cluster-scheduling.md)."""
 
 import math
-import random
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import islice
+from random import Random
 from typing import Final
 
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
-from forkhunt.cluster.coordinator.scheduling.shares import Shares, count_reruns
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet, get_checked_build_set
+from forkhunt.cluster.coordinator.scheduling.shares import Shares
 from forkhunt.cluster.coordinator.state import reruns
-from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState, Queue
+from forkhunt.cluster.coordinator.state.hints import Queue
+from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import CloseReason
 from forkhunt.cluster.tasks import (
     TRIAGE_TASK_TYPES,
@@ -54,7 +55,7 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, que
     limit = fleet.executor_count // (2 if is_searching else 1)
     yield from _find_reruns(state, fleet, shares, builds, max(tuning.MIN_URGENT_RERUN_COUNT, limit))
     # The releases before the first omitted hit must not slow the campaign that has those hits.
-    if builds.digest_key in shares.current_keys or builds.id in shares.ids_since_omission:
+    if builds.digest_key in shares.current_keys or shares.follows_omission(builds):
         yield from _find_regenerations(state, fleet, builds, limit)
 
 
@@ -75,7 +76,9 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queu
     yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
 
 
-def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> ResultLimits:
+def choose_result_limits(
+    state: CoordinatorState, fleet: Fleet, task: Task, generator: Random
+) -> ResultLimits:
     """Return limits that keep the traffic independent of the hits, and nearly so of the size of `fleet`."""
     is_large = _is_large(fleet)
     if not isinstance(task, ExploreTask):
@@ -91,7 +94,7 @@ def choose_result_limits(state: CoordinatorState, fleet: Fleet, task: Task) -> R
         omits_hits,
         thins_samples=True,
         corpus_size=math.ceil(tuning.CORPUS_BYTES_PER_SECOND * unit_interval_s / task.part_count),
-        has_audit=random.random() < tuning.AUDITS_PER_SECOND * unit_interval_s,
+        has_audit=generator.random() < tuning.AUDITS_PER_SECOND * unit_interval_s,
     )
 
 
@@ -104,7 +107,7 @@ def can_run_task(state: CoordinatorState, fleet: Fleet, poll: PollRequest, task:
 
     # Otherwise a task that ends its worker would take the same others with it until all are quarantined.
     if _has_lost_worker([builds], task.id) and any(
-        _has_lost_worker(state.builds.values(), task_id) for task_id in poll.held
+        _has_lost_worker(list_possible_owners(state, task_id), task_id) for task_id in poll.held
     ):
         return False
     failed_workers = [failure.worker for failure in builds.failures.get(task.id, ())]
@@ -148,7 +151,7 @@ class UnitPlanner:
         self._state = state
         self._executor_count = fleet.executor_count
         # Divides a scenario limit. Each further unit would queue behind those of all other open campaigns.
-        self._executor_share = math.ceil(fleet.executor_count / max(1, len(state.campaign_index.open)))
+        self._executor_share = math.ceil(fleet.executor_count / max(1, len(state.campaign_index.list_open())))
         self._max_factor = min(
             max(tuning.MAX_BUDGET_FACTOR, len(fleet.workers) // tuning.WORKERS_PER_BUDGET_FACTOR),
             1 + campaign.completed_unit_count // tuning.COMPLETED_UNITS_PER_BUDGET_STEP,
@@ -210,6 +213,12 @@ def compute_unit_id(campaign_id: str, stream: int, first_part: int) -> str:
     return compute_id("unit", campaign_id, stream, first_part)
 
 
+def list_possible_owners(state: CoordinatorState, task_id: str) -> list[BuildState]:
+    """Return the build sets of which one has the task `task_id`, if that is runnable."""
+    checked = state.builds.get(get_checked_build_set(task_id) or "")
+    return [checked] if checked else list(state.get_activity().busy.values())
+
+
 def _is_served(state: CoordinatorState, campaign_filter: str | None, builds: BuildState) -> bool:
     if campaign_filter is None:
         return True
@@ -269,7 +278,7 @@ def _find_regenerations(
         and reruns.list_regenerations(state, builds)
     ):
         limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-        free_count = max(0, limit - count_reruns(fleet, [builds.id])[builds.id])
+        free_count = max(0, limit - fleet.count_checks(builds.id, [get_kind(RerunTask)]))
         yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
 
 

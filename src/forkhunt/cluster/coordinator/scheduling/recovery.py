@@ -96,7 +96,7 @@ def detach_outdated_result(
     detached = ScenarioTask(
         id=compute_id("detached", task.id, task.start if isinstance(task, RerunTask) else 0),
         build_set=builds.id,
-        campaign=min(item.id for item in state.campaigns.values() if item.build_set == builds.id),
+        campaign=min(item.id for item in state.campaign_index.list_campaigns(builds.id)),
         scenarios=(0, 0),
     )
     outcome = structs.replace(outcome, observations=submission.outcome.observations)

@@ -107,9 +107,8 @@ class ResultRecorder:
 
 async def save_confirmed_occurrences(log: ReplicatedLog, state: CoordinatorState) -> None:
     """Save a finding for each occurrence that has passed all replays, and then regroup the findings."""
-    confirmed = [
-        pending for builds in state.builds.values() for pending in builds.find_confirmed_occurrences()
-    ]
+    busy = state.get_activity().busy.values()
+    confirmed = [pending for builds in busy for pending in builds.find_confirmed_occurrences()]
     for pending in confirmed:
         occurrence = pending.occurrence
         builds = state.builds[occurrence.build_set]

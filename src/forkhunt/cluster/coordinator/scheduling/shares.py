@@ -1,46 +1,65 @@
 """Divides the fleet between build sets, so that no work of one starves another (journal/fleet-shares.md)."""
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
-from itertools import dropwhile
+from collections.abc import Mapping
+from itertools import islice
 from typing import Final
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
 from forkhunt.cluster.coordinator.state import reruns
-from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState, Queue
-from forkhunt.cluster.tasks import RecheckTask, RerunTask, Task, count_parts, get_kind
+from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
+from forkhunt.cluster.coordinator.state.hints import Queue
+from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.tasks import RecheckTask, RerunTask, Task, count_parts
 
 _BLOCKED_SHARE: Final = "blocked"
 _OLD_SHARE: Final = "old"
 _RECHECK_SHARE: Final = "rechecks"
+# Less CPU time is a rounding error, which must not break a tie.
+_MIN_USAGE_S: Final = 1e-9
 
 
-def count_reruns(fleet: Fleet, build_sets: Iterable[str]) -> Counter[str]:
-    """Return the number of leased reruns on each of `build_sets`. A rerun's id ends with that of its set."""
-    lengths = set(map(len, build_sets))
-    return Counter(key[-length:] for key in filter(reruns.is_rerun_id, fleet.leases) for length in lengths)
+def find_awaited_builds(state: CoordinatorState) -> dict[str, BuildState]:
+    """Return the build sets that are current, or have not been settled for long since a close."""
+    hints, by_digest_key = state.hints, state.get_activity().by_digest_key
+    ids = hints.unsettled_ids.union(
+        (builds.id for key in reruns.find_current_keys(state) for builds in by_digest_key[key]),
+        (key for key in hints.grace_seconds if reruns.has_tasks(state, state.builds[key])),
+    )
+    return {key: state.builds[key] for key in ids}
 
 
 class Shares:
-    """The standing of each build set during one scheduling pass.
+    """The usage of the build sets that one scheduling pass serves.
 
     Builds whose verdict is awaited have a share each, and blocked builds have one together. A smaller one is
     for older builds, and for the reruns of blocked builds, which change no verdict. The rechecks of awaited
     blocked builds have another of that size: they are long, and would starve the rest of either share.
+
+    Any number of older builds can have checks, so a pass serves only `old_builds`: those at the head of
+    `ActivityIndex.backlog`. The others count only toward the usage of their share.
     """
 
     def __init__(self, state: CoordinatorState, fleet: Fleet):
+        self._activity = activity = state.get_activity()
         self.current_keys = reruns.find_current_keys(state)
         self.open_campaigns: dict[str, list[CampaignState]] = {}
-        for campaign in state.campaign_index.open:
+        for campaign in state.campaign_index.list_open():
             self.open_campaigns.setdefault(campaign.build_set, []).append(campaign)
-        # The first build set that omitted a hit, and all later ones.
-        self.ids_since_omission = {
-            builds.id for builds in dropwhile(lambda item: not item.count_hits("unit"), state.builds.values())
-        }
-        self._unsettled_ids = state.hints.unsettled_ids.union(
-            key for key in state.hints.grace_seconds if reruns.count_tasks(state, state.builds[key])
+        self._awaited = find_awaited_builds(state)
+        active = self._awaited | activity.busy
+        candidate_ids = list(
+            islice((key for key in activity.backlog if key not in active), tuning.MAX_OLD_VISITS)
+        )
+        self.old_builds = list(
+            islice(reruns.select_builds_with_checks(state, candidate_ids), tuning.MAX_SERVED_OLD_BUILD_SETS)
+        )
+        # The visits ran out on build sets without checks, so the next pass can find further work.
+        self.has_unvisited_builds = (
+            len(self.old_builds) < tuning.MAX_SERVED_OLD_BUILD_SETS
+            and len(candidate_ids) == tuning.MAX_OLD_VISITS
         )
         # The share of each queue.
         self.names: dict[Queue, str] = {}
@@ -49,38 +68,48 @@ class Shares:
         self._last_queues: set[Queue] = set()
         # The queues of awaited builds that are not blocked, oldest first.
         self._undecided_queues: list[Queue] = []
-        blocked_keys = {builds.digest_key for builds in state.builds.values() if builds.saved}
-        rerun_counts = count_reruns(fleet, state.builds)
-        for builds in state.builds.values():
-            main, checks = Queue(builds.id), Queue(builds.id, bool(builds.saved))
-            name = _BLOCKED_SHARE if builds.digest_key in blocked_keys else builds.digest_key
-            self.names[main] = name if self.is_awaited(builds) else _OLD_SHARE
-            if self.names[main] == builds.digest_key:
-                self._undecided_queues.append(main)
-            # The first unit of a campaign waits for its rechecks, and older builds can get reruns for ever.
-            has_rechecks = self.is_awaited(builds) and builds.get_tasks(RecheckTask)
-            self.names.setdefault(checks, _RECHECK_SHARE if has_rechecks else _OLD_SHARE)
-            if builds.saved and not (self.is_awaited(builds) and self._has_awaited_reruns(state, builds)):
-                self._last_queues.add(checks)
-            self.add_executors(checks, rerun_counts[builds.id])
-            for kind, tasks in builds.tasks.items():
-                count = sum(count_parts(tasks[key]) for key in tasks.keys() & fleet.leases.keys())
-                self.add_executors(checks if kind == get_kind(RecheckTask) else main, count)
+        served = sorted([*active.values(), *self.old_builds], key=lambda item: activity.positions[item.id])
+        for builds in served:
+            self._add_queues(state, fleet, builds)
         for queue, name in self.names.items():
             for key in name, queue:
-                self._cpu_seconds[key] += state.hints.cpu_seconds.get(queue, 0.0)
+                self._cpu_seconds[key] += state.hints.usage.get_seconds(queue)
+        served_count = sum(fleet.count_checks(builds.id) for builds in served)
+        self._executor_counts[_OLD_SHARE] += fleet.check_count - served_count
+        other_seconds = state.hints.usage.total_seconds - sum(self._cpu_seconds[key] for key in self.names)
+        self._cpu_seconds[_OLD_SHARE] += other_seconds if other_seconds > _MIN_USAGE_S else 0.0
+
+    def _add_queues(self, state: CoordinatorState, fleet: Fleet, builds: BuildState) -> None:
+        main, checks = Queue(builds.id), Queue(builds.id, bool(builds.saved))
+        name = _BLOCKED_SHARE if reruns.is_blocked(state, builds) else builds.digest_key
+        self.names[main] = name if self.is_awaited(builds) else _OLD_SHARE
+        if self.names[main] == builds.digest_key:
+            self._undecided_queues.append(main)
+        # The first unit of a campaign waits for its rechecks, and older builds can get reruns for ever.
+        has_rechecks = self.is_awaited(builds) and builds.get_tasks(RecheckTask)
+        self.names.setdefault(checks, _RECHECK_SHARE if has_rechecks else _OLD_SHARE)
+        if builds.saved and not (self.is_awaited(builds) and self._has_awaited_reruns(state, builds)):
+            self._last_queues.add(checks)
+        self.add_executors(checks, fleet.count_checks(builds.id))
+        for kind, tasks in builds.tasks.items():
+            leased_ids = () if kind in CHECK_KINDS else tasks.keys() & fleet.leases.keys()
+            self.add_executors(main, sum(count_parts(tasks[key]) for key in leased_ids))
 
     def is_awaited(self, builds: BuildState) -> bool:
-        """Return whether `builds` is current, or has not settled for long since its last campaign closed."""
-        return builds.digest_key in self.current_keys or builds.id in self._unsettled_ids
+        """Return whether `builds` is one of `find_awaited_builds`."""
+        return builds.id in self._awaited
+
+    def follows_omission(self, builds: BuildState) -> bool:
+        """Return whether `builds` is the first build set that omitted a hit, or a later one."""
+        first = self._activity.first_omission_position
+        return first is not None and self._activity.positions[builds.id] >= first
 
     def _has_awaited_reruns(self, state: CoordinatorState, builds: BuildState) -> bool:
         """Test whether the blocked `builds` has reruns for which a closed campaign waits."""
         return any(
             reruns.delays_settlement(state, builds, origin)
-            for origin in reruns.find_origins(state, builds)
+            for origin in self._awaited.values()
             if origin.kept_batch_count and not origin.saved and origin.id not in self.open_campaigns
-            if self.is_awaited(origin)
         )
 
     def add_executors(self, queue: Queue, executor_count: int) -> None:
@@ -95,8 +124,12 @@ class Shares:
         """
         for queue in self._undecided_queues:
             if isinstance(heads.get(queue), RecheckTask | RerunTask):
-                counts, seconds = self._executor_counts, self._cpu_seconds
-                total = sum(counts[key] for key in self.names), sum(seconds[key] for key in self.names)
+                counts, seconds, names = (
+                    self._executor_counts,
+                    self._cpu_seconds,
+                    {*self.names.values(), _OLD_SHARE},
+                )
+                total = sum(counts[key] for key in names), math.fsum(seconds[key] for key in names)
                 return queue if (2 * counts[queue], 2 * seconds[queue]) < total else None
         return None
 
@@ -106,7 +139,7 @@ class Shares:
         Recent CPU time breaks ties, so that shares take turns if they outnumber the executors. A queue
         with units counts once for each open campaign. Within a share, `_last_queues` come last.
         """
-        name, counts, seconds = self.names[queue], self._executor_counts, self._cpu_seconds
+        name, counts, seconds = self.names.get(queue, _OLD_SHARE), self._executor_counts, self._cpu_seconds
         weight = 1 if queue.has_only_checks else max(1, len(self.open_campaigns.get(queue.build_set, ())))
         small = tuning.EXECUTORS_PER_OLD_RERUN - 1
         factor = {_OLD_SHARE: small, _RECHECK_SHARE: small, _BLOCKED_SHARE: 1}.get(name, 1 / weight)

@@ -136,6 +136,7 @@ def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) ->
             builds.remove_task(task_id)
         return
     builds.recheck_findings[task_id] = finding
+    state.mark_changed(builds)
     covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
     by_origin = state.reproductions[finding]
     origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]

@@ -5,7 +5,7 @@ every order must give the same verdicts and the same findings.
 """
 
 import bisect
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import structs
 
@@ -16,6 +16,7 @@ from forkhunt.cluster.coordinator.state import findings, report_records, reruns
 from forkhunt.cluster.coordinator.state.corpus import evict_generations
 from forkhunt.cluster.coordinator.state.coverage import apply_coverage
 from forkhunt.cluster.coordinator.state.decision_records import apply_decision
+from forkhunt.cluster.coordinator.state.hints import Queue
 from forkhunt.cluster.coordinator.state.migrations import apply_legacy_record, is_outdated_check
 from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
 from forkhunt.cluster.coordinator.state.state import (
@@ -24,7 +25,6 @@ from forkhunt.cluster.coordinator.state.state import (
     CampaignState,
     CoordinatorState,
     Feed,
-    Queue,
 )
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
@@ -46,16 +46,43 @@ from forkhunt.model.finding import KnownReport, ReportForm
 
 def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
     """Update `state` with the record at `position`."""
+    if not apply_legacy_record(state, position, record):
+        _apply_current_record(state, position, record)
+    for builds in _list_changed_builds(state, record):
+        state.mark_changed(builds)
+
+
+def _list_changed_builds(state: CoordinatorState, record: records.LogRecord) -> Sequence[BuildState]:
+    """Return the build sets that `record` names. Code that changes any other marks that itself."""
+    match record:
+        case records.CampaignStarted(build_set=build_set):
+            return state.get_equivalent_builds(build_set)
+        case records.CampaignResumed(campaign=campaign):
+            return state.get_equivalent_builds(state.campaigns[campaign].build_set)
+        case records.DecisionMade(decision=decision):
+            return state.get_activity().by_digest_key.get(decision.target or "", ())
+        case records.UnitIssued(task=item) | records.TaskAdded(task=item):
+            build_set = item.build_set
+        case records.OccurrenceAdded(occurrence=occurrence) | records.OccurrenceSaved(occurrence=occurrence):
+            build_set = occurrence.build_set
+        case records.HitsOmitted(hits=hits):
+            build_set = hits.unit.build_set
+        case _:
+            build_set = getattr(record, "build_set", "")
+    return [state.builds[build_set]] if build_set in state.builds else ()
+
+
+def _apply_current_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
     stream = position[0]
-    if apply_legacy_record(state, position, record):
-        return
     match record:
         case records.CampaignStarted():
             # A hedged request can save a second copy late, which must not cost the campaign its turn.
             if record.id not in state.campaigns:
                 state.hints.queue_campaign(record.id)
+            known_kinds = state.campaign_index.get_blocking_kinds(record.spec.build_set.protocol)
+            has_new_kind = not known_kinds.issuperset(record.spec.gate.blocking_reports)
             _start_campaign(state, record)
-            for builds in state.builds.values() if record.spec.gate.blocking_reports else ():
+            for builds in state.builds.values() if has_new_kind else ():
                 report_records.keep_blocking_reports(state, builds)
         case records.CampaignClosed():
             campaign = state.campaigns[record.campaign]
@@ -78,6 +105,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
             _update_unsettled_ids(state, builds, has_grace_period=is_check and not builds.saved)
         case records.TaskFailed():
             _fail_task(state, record)
+            _update_unsettled_ids(state, state.builds[record.build_set])
         case records.CorpusExtended():
             is_new = record.feed not in state.feeds
             _extend_feed(state, record.feed, position, record.entry, record.entry.features)
@@ -94,7 +122,7 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
         case records.OccurrenceSaved():
             if not state.builds[record.occurrence.build_set].saved:
                 # The share that all blocked builds have together did not get that time.
-                state.hints.cpu_seconds.pop(Queue(record.occurrence.build_set), None)
+                state.hints.usage.remove_queue(Queue(record.occurrence.build_set))
             findings.save_occurrence(state, record)
             state.hints.ungrouped_ids.add(record.occurrence.build_set)
         case records.CauseAdded(cause=cause):
@@ -130,7 +158,7 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
     # The earlier of two copies can be a refused attempt that was saved late.
     campaign.sequence_number, campaign.started_at, _ = max(campaign.get_start_order(), new.get_start_order())
     campaign.request_ids.update(filter(None, [record.request_id]))
-    state.invalidate_campaign_index()
+    state.campaign_index.update_campaign(campaign)
     derived_id = record.spec.get_id()
     state.stored_campaign_ids[derived_id] = min(
         record.id, state.stored_campaign_ids.get(derived_id, record.id)
@@ -148,7 +176,7 @@ def _update_unsettled_ids(
 ) -> None:
     if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
         return
-    if builds.saved or not reruns.count_tasks(state, builds):
+    if builds.saved or not reruns.has_tasks(state, builds):
         state.hints.unsettled_ids.remove(builds.id)
         if has_grace_period:
             state.hints.grace_seconds[builds.id] = tuning.SETTLEMENT_GRACE_S
@@ -163,7 +191,7 @@ def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> No
         or (reason != "failures" and not campaign.is_below_limit())
     ]
     campaign.close_reason = min(reasons, default=None)
-    state.invalidate_campaign_index()
+    state.campaign_index.update_campaign(campaign)
 
 
 def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -> None:

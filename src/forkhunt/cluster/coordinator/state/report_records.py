@@ -173,12 +173,8 @@ def add_hits(state: CoordinatorState, position: Position, record: HitsKept | Hit
 
 def keep_blocking_reports(state: CoordinatorState, builds: BuildState) -> None:
     """Have other builds rerun the reports of `builds` that block in any campaign of their protocol."""
-    has_unkept = builds.unkept_reports or builds.inactive_series
-    specs = (campaign.spec for campaign in state.campaigns.values()) if has_unkept else ()
-    protocol = builds.build_set.protocol
-    kinds = {
-        kind for spec in specs if spec.build_set.protocol == protocol for kind in spec.gate.blocking_reports
-    }
+    kinds = state.campaign_index.get_blocking_kinds(builds.build_set.protocol)
+    state.mark_changed(builds)
     reruns.activate_series(builds, kinds)
     for kind, is_blocking, payload in sorted(builds.unkept_reports):
         if is_blocking or kind in kinds:

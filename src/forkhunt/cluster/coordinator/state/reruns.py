@@ -5,7 +5,7 @@ chunk is one task on every other build set. Such tasks are derived from cursors,
 A chunk that has failed is replaced by one stored task for each scenario, so that a bad one costs only itself.
 """
 
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from itertools import chain, filterfalse
 from typing import Final, NamedTuple, TypeGuard, get_args
 
@@ -14,7 +14,15 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import HIT_KINDS, MAX_BATCH_LENGTH, REPORT_KINDS, BatchKind, RerunTask, Task
+from forkhunt.cluster.tasks import (
+    HIT_KINDS,
+    MAX_BATCH_LENGTH,
+    REPORT_KINDS,
+    BatchKind,
+    RecheckTask,
+    RerunTask,
+    Task,
+)
 from forkhunt.model.finding import ReportKind
 
 # The key of `BuildState.cpu_seconds` for reruns of omitted hits.
@@ -114,11 +122,20 @@ def has_space_for_hits(origin: BuildState, report_kind: ReportKind | None) -> bo
 
 
 def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:
-    """Yield the other build sets of the protocol of `builds`."""
-    protocol = builds.build_set.protocol
-    return (
-        item for item in state.builds.values() if item is not builds and item.build_set.protocol == protocol
-    )
+    """Yield the other build sets of the protocol of `builds` that have any evidence or waiver."""
+    origins = state.get_activity().get_evidence(builds).origins.values()
+    return (origin for origin in origins if origin is not builds)
+
+
+def _find_open_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:
+    """Yield the build sets with a stored scenario that `builds` owes."""
+    activity, kinds = state.get_activity(), _get_owed_kinds(state, builds)
+    # `kinds` never grows, so an origin stays closed until it changes.
+    for origin in activity.find_open_origins(builds):
+        if count_open_chunks(builds, origin, kinds):
+            yield origin
+        else:
+            activity.close_origin(builds, origin)
 
 
 def find_reruns(
@@ -127,11 +144,8 @@ def find_reruns(
     """Yield the unquarantined reruns of stored scenarios that `builds` owes, or None for a leased one."""
     for task_id, task in builds.get_tasks(RerunTask).items():
         yield task if isinstance(task, RerunTask) and task_id not in leased_ids else None
-    origins, kinds = list(find_origins(state, builds)), _get_owed_kinds(state, builds)
-    # The scheduler asks in every pass, and most build sets owe nothing.
-    for origin in (
-        origins if sum(item.kept_batch_count for item in origins) > builds.rerun_batch_count else ()
-    ):
+    kinds = _get_owed_kinds(state, builds)
+    for origin in _find_open_origins(state, builds):
         for series_id, series in origin.series.items():
             if series.kind in kinds:
                 yield from _find_open_tasks(builds, origin, series_id, leased_ids)
@@ -139,8 +153,9 @@ def find_reruns(
 
 def list_regenerations(state: CoordinatorState, builds: BuildState) -> list[Regeneration]:
     """Return the omitted hits that `builds` owes. Blocked builds owe none: no rerun changes their verdict."""
-    origins = [origin for origin in find_origins(state, builds) if origin.count_hits("unit")]
-    if not origins or _is_blocked(state, builds):
+    omitting = state.get_activity().get_evidence(builds).omitting_origins.values()
+    origins = [origin for origin in omitting if origin is not builds]
+    if not origins or is_blocked(state, builds):
         return []
     failed = list(filter(is_regeneration, builds.quarantined.values()))
     regenerations = []
@@ -164,7 +179,7 @@ def estimate_regeneration_seconds(state: CoordinatorState, builds: BuildState, o
     """Return the CPU seconds of one rerun of a unit of `origin`: as measured, or else those of the unit."""
     if builds.completed_regeneration_count:
         return builds.cpu_seconds[REGENERATION_KIND] / builds.completed_regeneration_count
-    campaigns = [campaign for campaign in state.campaigns.values() if campaign.build_set == origin.id]
+    campaigns = state.campaign_index.list_campaigns(origin.id)
     unit_count = sum(campaign.completed_unit_count for campaign in campaigns)
     return sum(campaign.unit_cpu_seconds for campaign in campaigns) / max(1, unit_count)
 
@@ -219,7 +234,7 @@ def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
 
 def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
-    origins, kinds = find_origins(state, builds), _get_owed_kinds(state, builds)
+    origins, kinds = _find_open_origins(state, builds), _get_owed_kinds(state, builds)
     rerun_count = sum(count_open_chunks(builds, origin, kinds) for origin in origins)
     rerun_count -= sum(
         is_chunk_task(task) and task.batch_kind in kinds for task in builds.quarantined.values()
@@ -229,6 +244,27 @@ def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     rerun_count += sum(item.open_count - len(item.failed_ids) for item in regenerations)
     counts = {kind: len(tasks) for kind, tasks in builds.tasks.items()} | {"rerun": rerun_count}
     return {kind: count for kind, count in counts.items() if count}
+
+
+def has_tasks(state: CoordinatorState, builds: BuildState) -> bool:
+    """Return whether `count_tasks` has any, without counting them all."""
+    return (
+        any(builds.tasks.values())
+        or any(find_reruns(state, builds))
+        or any(find_regeneration_tasks(state, builds, ()))
+    )
+
+
+def select_builds_with_checks(state: CoordinatorState, ids: Iterable[str]) -> Iterator[BuildState]:
+    """Yield the build sets of `ids` that have a check to run. The others leave `ActivityIndex.backlog`."""
+    activity, current_keys = state.get_activity(), find_current_keys(state)
+    for builds in map(state.builds.__getitem__, ids):
+        # Only a record that names superseded builds gives them work again.
+        owes_reruns = not is_superseded(state, builds, current_keys)
+        if has_tasks(state, builds) if owes_reruns else builds.get_tasks(RecheckTask):
+            yield builds
+        else:
+            activity.remove_from_backlog(builds, awaits_evidence=owes_reruns)
 
 
 def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[BatchKind]) -> int:
@@ -254,7 +290,7 @@ def delays_settlement(state: CoordinatorState, builds: BuildState, origin: Build
         if series.kind in kinds
     )
     return has_rerun and not (
-        _is_blocked(state, origin) or is_superseded(state, builds, find_current_keys(state))
+        is_blocked(state, origin) or is_superseded(state, builds, find_current_keys(state))
     )
 
 
@@ -275,11 +311,11 @@ def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task
     index, series_id = _parse_task_id(builds, task_id)
     if not index.isdecimal():
         return builds.find_task(task_id)
-    for origin in find_origins(state, builds):
-        if series := origin.series.get(series_id):
-            is_open = int(index) in _OpenChunks(builds, series_id, series)
-            return _create_task(builds, origin, series_id, int(index)) if is_open else None
-    return None
+    origin = state.get_activity().series_origins.get(series_id, builds)
+    if origin is builds or origin.build_set.protocol != builds.build_set.protocol:
+        return None
+    is_open = int(index) in _OpenChunks(builds, series_id, origin.series[series_id])
+    return _create_task(builds, origin, series_id, int(index)) if is_open else None
 
 
 def find_rerun_report(state: CoordinatorState, builds: BuildState, task_id: str) -> ReportAdded | None:
@@ -316,21 +352,22 @@ def complete_rerun(state: CoordinatorState, builds: BuildState, task: RerunTask,
 
 def find_current_keys(state: CoordinatorState) -> set[str]:
     """Return the digest keys of the open campaigns, and of the latest campaign of each protocol."""
-    current = *state.campaign_index.latest, *state.campaign_index.open
+    current = *state.campaign_index.list_latest(), *state.campaign_index.list_open()
     return {state.builds[item.build_set].digest_key for item in current}
 
 
 def is_superseded(state: CoordinatorState, builds: BuildState, current_keys: Collection[str]) -> bool:
     """Return whether `builds` is blocked and no longer current, so that no rerun on it matters."""
-    return builds.digest_key not in current_keys and _is_blocked(state, builds)
+    return builds.digest_key not in current_keys and is_blocked(state, builds)
 
 
 def _get_owed_kinds(state: CoordinatorState, builds: BuildState) -> frozenset[BatchKind]:
     """Two blocked build sets would otherwise derive further hits from each other's for ever."""
-    return _STORED_KINDS - {"derived_hits"} if _is_blocked(state, builds) else _STORED_KINDS
+    return _STORED_KINDS - {"derived_hits"} if is_blocked(state, builds) else _STORED_KINDS
 
 
-def _is_blocked(state: CoordinatorState, builds: BuildState) -> bool:
+def is_blocked(state: CoordinatorState, builds: BuildState) -> bool:
+    """Return whether a finding is saved on the digests of `builds`."""
     return any(other.saved for other in state.get_equivalent_builds(builds.id))
 
 

@@ -1,17 +1,18 @@
 """The result of applying the log's records with `reducer.py`. A checkpoint is a copy of it."""
 
 import math
-from collections import OrderedDict
 from collections.abc import Iterable
 from functools import cached_property
 from itertools import pairwise
-from typing import Any, Final, NamedTuple
+from typing import Any, Final
 
 from msgspec import Struct, field, msgpack
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state.activity import ActivityIndex, CampaignIndex
 from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
+from forkhunt.cluster.coordinator.state.hints import SchedulingHints
 from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
 from forkhunt.cluster.records import (
     BackupRestored,
@@ -246,6 +247,11 @@ class BuildState(Struct):
         """Return the number of scenarios in the series of `kind`."""
         return sum(series.length for series in self.series.values() if series.kind == kind)
 
+    def has_evidence(self) -> bool:
+        """Return whether it has anything that can affect the verdict of other build sets."""
+        lists = self.series, self.saved, self.hits, self.unreproduced, self.quarantined
+        return any(lists) or self.dropped_hit_count > 0
+
     def get_tasks(self, task_type: type[Task]) -> dict[str, Task]:
         """Return the runnable tasks of one type, oldest first."""
         return self.tasks.setdefault(get_kind(task_type), {})
@@ -303,62 +309,6 @@ class Feed(Struct):
             self.blocks.setdefault(stream, []).append(compress_items(self.tails.pop(stream)))
 
 
-class CampaignIndex(NamedTuple):
-    """The open campaigns, and the latest campaign of each protocol."""
-
-    open: list[CampaignState]
-    latest: list[CampaignState]
-
-
-class Queue(NamedTuple):
-    """The tasks of a build set. Blocked builds have another queue for their rechecks and reruns."""
-
-    build_set: str
-    has_only_checks: bool = False
-
-
-class SchedulingHints(Struct):
-    """What only scheduling reads. It can depend on the order of the records."""
-
-    # Each queue's part of about the last `tuning.USAGE_WINDOW_S` CPU seconds.
-    cpu_seconds: dict[Queue, float] = {}
-    # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
-    unsettled_ids: set[str] = set()
-    # By build set that has just settled with a check: the fleet's CPU seconds in which tasks unsettle it.
-    grace_seconds: dict[str, float] = {}
-    # The build sets with a saved form whose merges this coordinator has yet to look for.
-    ungrouped_ids: set[str] = set()
-    # By each id in a `HitsKept`, oldest first: the lowest position of its payload.
-    recent_batches: OrderedDict[str, Position] = field(default_factory=OrderedDict)
-    # Payloads of hits that reruns can skip. No coordinator lists the lowest copy.
-    repeated_batches: set[Position] = set()
-    # By campaign: the value of `turn_count` at its start or its last unit.
-    turns: dict[str, int] = {}
-    turn_count: int = 0
-
-    def queue_campaign(self, campaign_id: str) -> None:
-        """Put a campaign behind all others, so that neither old nor new ones can starve it."""
-        self.turns[campaign_id] = self.turn_count = self.turn_count + 1
-
-    def add_batch(self, batch_id: str, scenario_ids: Iterable[str], payload: Position) -> None:
-        """Note a stored batch of hits. Two coordinators can store one result at the same time."""
-        lowest, *others = sorted({payload, self.recent_batches.get(batch_id, payload)})
-        self.recent_batches[batch_id] = lowest
-        self.repeated_batches.update(others)
-        self.recent_batches.update(dict.fromkeys(scenario_ids, lowest))
-        while len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
-            self.recent_batches.popitem(last=False)
-
-    def add_cpu_seconds(self, queue: Queue, seconds: float) -> None:
-        """Count a completed task of `queue`."""
-        self.grace_seconds = {
-            key: left - seconds for key, left in self.grace_seconds.items() if left > seconds
-        }
-        decay = math.exp(-seconds / tuning.USAGE_WINDOW_S)
-        self.cpu_seconds = {key: value * decay for key, value in self.cpu_seconds.items()}
-        self.cpu_seconds[queue] = self.cpu_seconds.get(queue, 0.0) + (1 - decay) * tuning.USAGE_WINDOW_S
-
-
 class CoordinatorState(Struct, dict=True):
     """`findings` holds the first saved occurrence of each finding, and `finding_ids` its sorted keys."""
 
@@ -409,10 +359,25 @@ class CoordinatorState(Struct, dict=True):
     @cached_property
     def campaign_index(self) -> CampaignIndex:
         """Keeps the cost of a poll independent of the closed campaigns. No checkpoint has it."""
-        ordered = sorted(self.campaigns.values(), key=CampaignState.get_start_order)
-        latest = {item.spec.build_set.protocol: item for item in ordered}
-        open_campaigns = [item for item in self.campaigns.values() if item.close_reason is None]
-        return CampaignIndex(open_campaigns, list(latest.values()))
+        return CampaignIndex(self)
+
+    @cached_property
+    def _activity(self) -> ActivityIndex:
+        return ActivityIndex(self)
+
+    @cached_property
+    def _generations(self) -> tuple[int, dict[str, list[str]]]:
+        """The number of feeds, which only grows, and the results of `list_generations` at that number."""
+        return 0, {}
+
+    def get_activity(self) -> ActivityIndex:
+        """Return the current index of the build sets."""
+        self._activity.apply_changes()
+        return self._activity
+
+    def mark_changed(self, builds: BuildState) -> None:
+        """Call this for a change of the tasks or the evidence of `builds`."""
+        self._activity.mark_changed(builds)
 
     def replace_content(self, other: "CoordinatorState") -> None:
         """Take over the fields of `other`. No record has been applied yet, and the log shares two fields."""
@@ -421,10 +386,6 @@ class CoordinatorState(Struct, dict=True):
         for name in set(self.__struct_fields__) - {"applied", "frontier"}:
             setattr(self, name, getattr(other, name))
         self.__dict__.clear()
-
-    def invalidate_campaign_index(self) -> None:
-        """Call this when a campaign is added, or its `close_reason` changes."""
-        self.__dict__.pop("campaign_index", None)
 
     def resolve_campaign_id(self, campaign_id: str) -> str:
         """Return the id under which the campaign is stored, if it is."""
@@ -440,12 +401,16 @@ class CoordinatorState(Struct, dict=True):
 
     def get_equivalent_builds(self, build_set: str) -> list[BuildState]:
         """Return the build sets with the digests of `build_set`, under any client names."""
-        key = self.builds[build_set].digest_key
-        return [builds for builds in self.builds.values() if builds.digest_key == key]
+        return self.get_activity().by_digest_key[self.builds[build_set].digest_key]
 
     def list_generations(self, corpus_name: str) -> list[str]:
         """Return the feeds of a corpus, oldest first (corpus.py)."""
-        return sorted(name for name in self.feeds if name.startswith(corpus_name))
+        feed_count, generations = self._generations
+        if feed_count != len(self.feeds):
+            self._generations = len(self.feeds), (generations := {})
+        if corpus_name not in generations:
+            generations[corpus_name] = sorted(name for name in self.feeds if name.startswith(corpus_name))
+        return generations[corpus_name]
 
     def get_corpus_feed(self, campaign: CampaignState) -> str:
         """Return the current generation of the corpus that `campaign` uses."""

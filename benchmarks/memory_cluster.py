@@ -1,0 +1,124 @@
+"""One coordinator's real reducer, scheduling policy and result recorder, without I/O and in virtual time.
+
+Tests drive it through thousands of campaigns, and `fleet_store.py` stores the records that it writes.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import msgspec
+
+from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.http import views
+from forkhunt.cluster.coordinator.scheduling import policy
+from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder, save_confirmed_occurrences
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.streams import Position
+
+T = TypeVar("T")
+
+STREAM = 1
+
+
+class MemoryLog:
+    """What `ResultRecorder` needs of `ReplicatedLog`. No coroutine ever suspends."""
+
+    def __init__(self, state: CoordinatorState):
+        self.records: list[records.LogRecord] = []
+        self._state = state
+
+    def append_record(self, record: records.LogRecord) -> Position:
+        self.records.append(record)
+        return STREAM, len(self.records) - 1
+
+    def append_payload(self, value: object) -> Position:
+        return self.append_record(records.Payload(msgspec.msgpack.encode(value)))
+
+    def apply_records(self) -> None:
+        for index in range(self._state.applied.get(STREAM, 0), len(self.records)):
+            apply_record(self._state, (STREAM, index), self.records[index])
+            self._state.applied[STREAM] = index + 1
+
+    async def synchronize(self) -> None:
+        self.apply_records()
+
+    save_records = synchronize
+
+    def is_applied(self, position: Position) -> bool:
+        return position[1] < self._state.applied.get(STREAM, 0)
+
+    async def read_payload(self, position: Position, payload_type: type[T]) -> T:
+        return msgspec.msgpack.decode(records.get_payload_data(self.records[position[1]]), type=payload_type)
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, None]) -> None:
+    with suppress(StopIteration):
+        coroutine.send(None)
+        raise RuntimeError("the coroutine waits for I/O")
+
+
+class MemoryCluster:
+    """`now` advances only when the caller sets it."""
+
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.state = CoordinatorState()
+        self.log = MemoryLog(self.state)
+        self.policy = policy.SchedulingPolicy(self.state, STREAM)
+        self.pass_count = 0
+        self._recorder = ResultRecorder(self.log, self.state)
+        # By worker.
+        self._held: defaultdict[str, dict[str, None]] = defaultdict(dict)
+
+    def save_record(self, record: records.LogRecord) -> None:
+        self.log.append_record(record)
+        self.log.apply_records()
+
+    def start_campaign(self, spec: api.CampaignSpec) -> str:
+        ids, sequence_number = (spec.get_id(), spec.build_set.get_id()), len(self.state.campaigns) + 1
+        self.save_record(records.CampaignStarted(*ids, spec, "admin", self.now, None, sequence_number))
+        return ids[0]
+
+    def get_status(self, campaign_id: str) -> api.CampaignStatus:
+        campaign = self.state.campaigns[campaign_id]
+        return views.describe_campaign(self.state, campaign, gate.evaluate_gate(self.state, campaign), None)
+
+    def poll_tasks(self, worker: str, executor_count: int, free_count: int) -> list[tasks.Assignment]:
+        """Poll without waiting, and again while the policy requests another pass."""
+        poll = tasks.PollRequest(worker, executor_count, free_count, list(self._held[worker]), interval_s=0)
+        self._send_event(policy.PollArrived(poll))
+        self._send_event(policy.ReadStarted())
+        run_coroutine(save_confirmed_occurrences(self.log, self.state))
+        actions = self._send_event(policy.ReadFinished())
+        if any(isinstance(action, policy.FetchWorkers) for action in actions):
+            actions = self._send_event(policy.ReadFinished([]))
+        self.pass_count += 1
+        [assignments] = (action.assignments for action in actions if isinstance(action, policy.Reply))
+        self._held[worker].update(dict.fromkeys(item.task.id for item in assignments))
+        needs_pass = not assignments and any(isinstance(action, policy.RequestPass) for action in actions)
+        return self.poll_tasks(worker, executor_count, free_count) if needs_pass else assignments
+
+    def submit_outcome(self, worker: str, task: tasks.Task, outcome: tasks.Outcome, seconds: float) -> None:
+        attempt = str(len(self.log.records))
+        submission = tasks.Submission(worker, attempt, task, outcome, seconds, work_seconds=seconds)
+        run_coroutine(self._recorder.record_submission(submission, 0.0))
+        del self._held[worker][task.id]
+
+    def run_until_idle(
+        self, run_task: Callable[[tasks.Assignment], tuple[tasks.Outcome, float]], executor_count: int = 64
+    ) -> None:
+        """Let one worker run tasks until none is left. `run_task` returns an outcome and its CPU seconds."""
+        while assignments := self.poll_tasks("machine/0", executor_count, executor_count):
+            for assignment in assignments:
+                self.submit_outcome("machine/0", assignment.task, *run_task(assignment))
+
+    def _send_event(self, event: policy.Event) -> list[policy.Action]:
+        actions = self.policy.step(event, self.now)
+        for action in actions:
+            if isinstance(action, policy.AppendRecord):
+                self.save_record(action.record)
+        return actions
