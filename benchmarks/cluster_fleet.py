@@ -1,13 +1,14 @@
 """Gate latency, server CPU and failover time, under simulated workers that speak the real protocol.
 
-Usage: python benchmarks/cluster_fleet.py --agents 1000 [--hours 1] [--build-mb 100] [--directory DIR]
+Usage: python benchmarks/cluster_fleet.py [--hours 72] [--build-sets 3500 [--no-bug]] [--build-mb 100]
 
-With --remote, DIR configures servers that already run on other machines, on what `fleet_store.py` wrote.
+With --remote, --directory configures servers that run on other machines, on what `fleet_store.py` wrote.
 """
 
 import argparse
 import asyncio
 import hashlib
+import math
 import multiprocessing
 import os
 import random
@@ -15,28 +16,29 @@ import shutil
 import signal
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
 import uvloop
-from fleet_agents import EXECUTORS_PER_AGENT, read_parts, run_agents
+from fleet_agents import read_parts, run_agents
 from fleet_figures import compute_overlap_s, format_coverage_delay, format_latencies
-from fleet_results import FIXED_BUILD
-from fleet_store import SMALL_BUILDS, add_store_options, create_spec, write_store
+from fleet_results import BUGGY_RELEASE, CLIENT_NAMES, WASM_HEADER, create_builds, create_spec
+from fleet_store import add_store_options, write_store
 
 from forkhunt.cluster import api
-from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.client import READ_TIMING, ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
-from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.config import Cluster, Endpoint
 from forkhunt.cluster.host import processes
 from forkhunt.cluster.transport import peers
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
-AGENT_PROCESS_COUNT = 8
-LARGE_BUILD_COUNT = 5
+AGENTS_PER_PROCESS = 250
+STEPS = ("steady", "failover", "next-release")
 # They are opened before the measurement. A query's latency includes its wait for one.
 GATE_CONNECTION_COUNT = 32
 QUERIES_PER_SECOND = 200
@@ -48,9 +50,13 @@ async def measure_gate(cluster: Cluster, campaign: str, index: int, seconds: flo
     async def query_gate() -> float:
         started_at = time.monotonic()
         try:
-            async with connections, coordinator.open_request("GET", f"/v1/gate/{campaign}") as response:
+            async with (
+                asyncio.timeout(READ_TIMING[0]),
+                connections,
+                coordinator.open_request("GET", f"/v1/gate/{campaign}") as response,
+            ):
                 msgspec.json.decode(await response.read(), type=api.Verdict)
-        except UnavailableError as error:
+        except (UnavailableError, TimeoutError) as error:
             refusals.append(error)
         return time.monotonic() - started_at
 
@@ -62,6 +68,17 @@ async def measure_gate(cluster: Cluster, campaign: str, index: int, seconds: flo
             await asyncio.sleep(started_at + number / QUERIES_PER_SECOND - time.monotonic())
             queries.append(asyncio.create_task(query_gate()))
         return f"{format_latencies(await asyncio.gather(*queries))}, {len(refusals)} refused"
+
+
+async def measure_scrape(cluster: Cluster) -> str:
+    async with peers.create_session(cluster, "reader") as session:
+        started_at = time.monotonic()
+        with suppress(UnavailableError):
+            async with peers.connect_coordinators(session, cluster)[0].open_request(
+                "GET", "/metrics"
+            ) as response:
+                return f"{len(await response.read()):,} bytes in {time.monotonic() - started_at:.2f} s"
+        return "refused"
 
 
 def measure_failover(local: LocalCluster, client: ClusterClient, campaign: str) -> str:
@@ -120,49 +137,64 @@ def measure_steady_state(
             f"{name}: {cores:.2f} cores, {resident_pages * os.sysconf('SC_PAGESIZE') >> 20} MiB,",
             f"{count_read_bytes(pid) / 1e9:.1f} GB read since its start",
         )
-    parts = read_parts(cluster.directory)
-    busy_s = sum(compute_overlap_s(part, start, end) for part in parts)
-    print(f"busy executors: {busy_s / (end - start) / arguments.agents / EXECUTORS_PER_AGENT:.1%}")
-    first_start = min(part.start for part in parts)
-    busy_s = sum(compute_overlap_s(part, first_start, end) for part in parts)
-    share = busy_s / (end - first_start) / arguments.agents / EXECUTORS_PER_AGENT
-    print(f"the same in all {end - first_start:.0f} s since the first search: {share:.1%}")
-    print(f"new coverage is in use everywhere {format_coverage_delay(parts, start, end)}")
+    print(f"/metrics on coordinator-0: {uvloop.run(measure_scrape(cluster))}")
+    parts, shares = read_parts(cluster.directory), Counter()
+    executor_seconds = (end - start) * arguments.agents * arguments.executors
+    for part in parts:
+        shares[part.kind] += compute_overlap_s(part, start, end) / executor_seconds
+    kinds = ", ".join(f"{kind} {share:.1%}" for kind, share in shares.most_common())
+    print(f"busy executors: {shares.total():.1%}; {kinds}")
+    if shares["explore"]:
+        searches = (part for part in parts if part.kind == "explore")
+        print(f"new coverage is in use everywhere {format_coverage_delay(searches, start, end)}")
 
 
-def measure_recheck(
-    cluster: Cluster, client: ClusterClient, builds: dict[str, Build], seconds: float
-) -> None:
-    """Time the recheck of `builds`, which lack the bug, and then the regeneration of the omitted hits."""
-    spec = msgspec.structs.replace(create_spec([item.digest for item in builds.values()]), duration_s=seconds)
-    started_at, campaign = time.monotonic(), client.start_campaign(spec, builds).id
-    while any(finding.status != "fixed" for finding in client.list_findings(campaign)):
-        time.sleep(1)
-    print(f"all findings are fixed on the next release after {time.monotonic() - started_at:.0f} s")
-    while (status := client.get_campaign(campaign)).task_counts.keys() - {"rerun"} or not status.close_reason:
-        time.sleep(1)
-    print(f"gate during the regeneration: {uvloop.run(measure_gate(cluster, campaign, 2, 2 * seconds))}")
-    for verdict in (status.verdict, client.get_verdict(campaign)):
-        print(verdict.verdict, [reason.message for reason in verdict.reasons])
+def measure_next_release(cluster: Cluster, client: ClusterClient, seconds: float) -> None:
+    """Time the checks of builds without the bug, up to `clean` or the regeneration of the omitted hits."""
+    contents = create_builds("next")
+    spec = create_spec(contents, duration_s=seconds)
+    started_at = time.monotonic()
+    campaign = client.start_campaign(spec, write_builds(cluster.directory / "next", contents)).id
+    while (status := client.get_campaign(campaign)).task_counts.get("recheck"):
+        time.sleep(0.2)
+    print(f"the next release has rechecked all findings after {time.monotonic() - started_at:.0f} s")
+    while not status.close_reason or {item.code for item in status.verdict.reasons} == {"work"}:
+        time.sleep(0.2)
+        status = client.get_campaign(campaign)
+    reasons = [reason.message for reason in status.verdict.reasons]
+    print(
+        f"its {seconds:g} s campaign is {status.verdict.verdict}",
+        f"after {time.monotonic() - started_at:.0f} s",
+        *reasons,
+    )
+    print(f"its gate on coordinator-2: {uvloop.run(measure_gate(cluster, campaign, 2, seconds))}")
 
 
-def measure_start(cluster: Cluster, campaign: str, agent_count: int) -> None:
+def measure_start(cluster: Cluster, campaign: str, arguments: argparse.Namespace) -> None:
     started_at, directory = time.monotonic(), cluster.directory
-    while (count := len({part.agent for part in read_parts(directory)})) < agent_count:
-        print(f"{count} agents search after {time.monotonic() - started_at:.0f} s")
-        print(f"gate on coordinator-2: {uvloop.run(measure_gate(cluster, campaign, 2, 10))}")
+    while (count := len({part.agent for part in read_parts(directory)})) < arguments.agents:
+        print(f"{count} agents work after {time.monotonic() - started_at:.0f} s")
+        if time.monotonic() > started_at + arguments.start_timeout_s:
+            return
+        latencies = uvloop.run(measure_gate(cluster, campaign, 2, min(10, arguments.seconds)))
+        print(f"gate on coordinator-2: {latencies}")
     first_starts = {part.agent: part.start for part in reversed(read_parts(directory))}
-    print(f"every agent searches after {max(first_starts.values()) - started_at:.1f} s")
+    print(f"every agent works after {max(first_starts.values()) - started_at:.1f} s")
     last_download_at = max(path.stat().st_mtime for path in directory.glob("agents/*/builds"))
     download_s = last_download_at - time.time() + time.monotonic() - started_at
     print(f"every agent has its builds after {download_s:.1f} s")
 
 
 def start_servers(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> LocalCluster:
-    initialize_cluster(directory)
+    ports = range(arguments.first_port, arguments.first_port + 6) if arguments.first_port else ()
+    addresses = [Endpoint("127.0.0.1", port) for port in ports]
+    initialize_cluster(directory, addresses[:3], addresses[3:])
     # The preloaded records are of a campaign on the small builds.
     if not arguments.build_mb:
-        write_store(directory / "storage-0", arguments)
+        # Another process, because this one forks the agents.
+        writer = multiprocessing.Process(target=write_store, args=(directory / "storage-0", arguments))
+        writer.start()
+        writer.join()
         for index in (1, 2):
             shutil.copytree(directory / "storage-0", directory / f"storage-{index}")
     local = LocalCluster(directory, is_detached=False)
@@ -174,32 +206,37 @@ def start_servers(directory: Path, arguments: argparse.Namespace, stack: ExitSta
 
 def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> None:
     local = None if arguments.remote else start_servers(directory, arguments, stack)
-    large_builds = [random.randbytes(int(arguments.build_mb * 1e6)) for _ in range(LARGE_BUILD_COUNT)]
-    builds = write_builds(directory, large_builds if arguments.build_mb else SMALL_BUILDS)
-    del large_builds
-    fixed_builds = write_builds(directory / "fixed", (FIXED_BUILD, *SMALL_BUILDS[1:]))
-    originals = {build.digest: build.path for build in (*builds.values(), *fixed_builds.values())}
+    contents = create_builds(BUGGY_RELEASE if arguments.has_bug else "correct")
+    if arguments.build_mb:
+        contents = [WASM_HEADER + random.randbytes(int(arguments.build_mb * 1e6)) for _ in CLIENT_NAMES]
+    spec, builds = create_spec(contents), write_builds(directory / "builds", contents)
+    del contents
+    originals = {build.digest: build.path for build in builds.values()}
     client = ClusterClient(cluster := Cluster(directory), "admin")
-    campaign = client.start_campaign(create_spec([item.digest for item in builds.values()]), builds).id
-    for start in range(AGENT_PROCESS_COUNT):
-        indexes = range(start, arguments.agents, AGENT_PROCESS_COUNT)
+    campaign = client.start_campaign(spec, builds).id
+    process_count = math.ceil(arguments.agents / AGENTS_PER_PROCESS)
+    for start in range(process_count):
+        indexes = range(start, arguments.agents, process_count)
         process = multiprocessing.Process(target=run_agents, args=(directory, indexes, originals, arguments))
         process.start()
         stack.callback(process.kill)
-    measure_start(cluster, campaign, arguments.agents)
-    time.sleep(arguments.seconds / 4)
-    servers = {node.name: local.get_process_id(node) for node in local.get_nodes()[:6]} if local else {}
-    measure_steady_state(cluster, servers, campaign, arguments)
-    if local:
+    measure_start(cluster, campaign, arguments)
+    if "steady" in arguments.steps:
+        time.sleep(arguments.seconds / 2)
+        servers = {node.name: local.get_process_id(node) for node in local.get_nodes()[:6]} if local else {}
+        measure_steady_state(cluster, servers, campaign, arguments)
+    if local and "failover" in arguments.steps:
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")
-    if not arguments.build_mb:
+    if "next-release" in arguments.steps:
         client.stop_campaign(campaign)
-        measure_recheck(cluster, client, fixed_builds, arguments.seconds)
+        measure_next_release(cluster, client, arguments.seconds)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--agents", type=int, default=1000)
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
+    parser.add_argument("--start-timeout-s", type=float, default=120, help="for every agent to get a task")
+    parser.add_argument("--first-port", type=int, help="of the six servers; by default free ones")
     parser.add_argument("--seconds", type=float, default=60, help="of measurement")
     parser.add_argument("--build-mb", type=float, default=0, help="use five builds of this size")
     parser.add_argument("--transfer-seconds", type=float, default=0, help="add this to each download")

@@ -2,7 +2,10 @@
 
 import argparse
 import asyncio
+import bisect
+import gc
 import hashlib
+import heapq
 import logging
 import random
 import socket
@@ -11,10 +14,10 @@ from collections.abc import AsyncIterable
 from contextlib import AsyncExitStack
 from functools import lru_cache
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
-from fleet_results import EVENTS_PER_SECOND, FIXED_DIGEST, STATISTICS, create_cause, simulate_search
+from fleet_results import EVENTS_PER_SECOND, RERUN_SECONDS_PER_HIT, simulate_task
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.config import Cluster
@@ -22,59 +25,74 @@ from forkhunt.cluster.host import processes
 from forkhunt.cluster.transport import peers, serving
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.worker import link as worker_link
-from forkhunt.cluster.worker.agent import Agent
+from forkhunt.cluster.worker.agent import Agent, TaskResult
 from forkhunt.cluster.worker.builds import WorkerBuilds
-from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.link import open_link
-from forkhunt.cluster.worker.pool import ExecutorPool, FeedVersion
-from forkhunt.model import work
+from forkhunt.cluster.worker.pool import ExecutorPool
 
-EXECUTORS_PER_AGENT = 8
-RERUN_SECONDS = 0.035
+# The shortest sleep between the ends of two parts, which bounds the wake-ups of a large fleet.
+MIN_SLEEP_S = 0.1
 
 
 class Part(NamedTuple):
-    """One search on one executor. Times are from the machine's monotonic clock."""
+    """One task on one executor. Times are from the machine's monotonic clock."""
 
     agent: int
+    kind: str
     start: float
     end: float
     corpus_length: int
 
 
-class SleepingPool(ExecutorPool):
-    def __init__(self, agent: int, output: BinaryIO):
-        super().__init__(EXECUTORS_PER_AGENT, "")
-        self._agent, self._output = agent, output
+class SimulatedAgent(Agent):
+    """Creates one result for all parts of a unit, so that one core can simulate about 40,000 executors."""
 
-    async def run_job(
-        self, job: Job, corpus: FeedVersion | None, known: FeedVersion | None
-    ) -> tuple[tasks.Outcome, float]:
-        async with self._slots:
-            if not isinstance(job.task, tasks.ExploreTask):
-                outcome, seconds = simulate_triage(job)
-                await asyncio.sleep(seconds)
-                return outcome, seconds
-            seconds = job.task.event_budget / EVENTS_PER_SECOND * random.uniform(0.8, 1.2)
-            start = time.monotonic()
-            part = Part(self._agent, start, start + seconds, sum(job.task.corpus.lengths.values()))
-            self._output.write(msgspec.json.encode(part) + b"\n")
-            await asyncio.sleep(seconds)
-        has_bug = job.builds["client0"].digest != FIXED_DIGEST
-        return tasks.Explored(simulate_search(job.task, job.part, has_bug=has_bug)), seconds
+    def __init__(self, index: int, output: BinaryIO, *arguments: Any):
+        super().__init__(*arguments)
+        self._index, self._output = index, output
+        # A heap of the times from which each executor is free.
+        self._free_times = [0.0] * self._pool.size
 
+    async def _run_parts(self, assignment: tasks.Assignment) -> TaskResult | None:
+        task = assignment.task
+        try:
+            outcome, seconds = await self._fetch_inputs(assignment)
+        except worker_link.ObsoleteTaskError:
+            return None
+        corpus_length = sum(task.corpus.lengths.values()) if isinstance(task, tasks.ExploreTask) else 0
+        parts = []
+        for _ in range(tasks.count_parts(task)):
+            start = max(time.monotonic(), self._free_times[0])
+            heapq.heapreplace(self._free_times, end := start + seconds * random.uniform(0.8, 1.2))
+            parts.append(Part(self._index, tasks.get_kind(task), start, end, corpus_length))
+        self._output.write(msgspec.json.encode(parts) + b"\n")
+        ends = sorted(part.end for part in parts)
+        while (ended_count := bisect.bisect(ends, now := time.monotonic())) < len(ends):
+            self._demands[task.id] = len(ends) - ended_count
+            if ended_count and self._count_free_executors():
+                self._has_capacity.set()
+            await asyncio.sleep(max(min(MIN_SLEEP_S, ends[-1] - now), ends[ended_count] - now) + 0.002)
+        self._demands[task.id] = 1
+        cpu_seconds = sum(part.end - part.start for part in parts)
+        return TaskResult(outcome, cpu_seconds, cpu_seconds)
 
-def simulate_triage(job: Job) -> tuple[tasks.Outcome, float]:
-    """Return an outcome that shows nothing new, and the seconds that a real executor takes."""
-    match job.task:
-        case tasks.AnalyzeTask():
-            return tasks.Analyzed(work.Analysis(create_cause(0))), 5.0
-        case tasks.RecheckTask(event_budget=event_budget):
-            return tasks.Rechecked(work.RecheckResult(STATISTICS)), event_budget / EVENTS_PER_SECOND
-        case tasks.RerunTask(batch_kind=kind):
-            hit_count = sum(len(tasks.decode_batch(kind, payload)) for payload in job.payloads)
-            return tasks.Explored(work.ExploreResult(STATISTICS)), RERUN_SECONDS * hit_count
-    return tasks.Audited(None), RERUN_SECONDS
+    async def _fetch_inputs(self, assignment: tasks.Assignment) -> tuple[tasks.Outcome, float]:
+        """Download what a real task does. Return its outcome, and the seconds of each part."""
+        task = unit = assignment.task
+        for build_set in filter(None, [assignment.build_set, assignment.origin]):
+            await self._builds.fetch_builds(build_set)
+        payloads = await self._link.fetch_payloads(task)
+        outcome, seconds = simulate_task(assignment, payloads)
+        if isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
+            omitted = msgspec.msgpack.decode(payloads[0], type=tasks.OmittedHits)
+            unit = omitted.unit
+            seconds = unit.part_count * unit.event_budget / EVENTS_PER_SECOND
+            seconds += omitted.hit_count * RERUN_SECONDS_PER_HIT
+        if isinstance(unit, tasks.ExploreTask):
+            await self._link.fetch_feed(unit.corpus, task)
+        if not isinstance(task, tasks.ConfirmTask | tasks.AuditTask):
+            await self._link.fetch_feed(assignment.known, task)
+        return outcome, seconds
 
 
 @lru_cache(maxsize=4096)
@@ -96,7 +114,10 @@ class LinkingStore(BlobStore):
             hasher.update(chunk)
         assert hasher.hexdigest() == digest
         await asyncio.sleep(self._transfer_seconds)
-        (self._directory / digest).hardlink_to(self._originals[digest])
+        if digest in self._originals:
+            (self._directory / digest).hardlink_to(self._originals[digest])
+        else:
+            (self._directory / digest).write_bytes(chunk)  # That of an earlier release is one chunk.
         self.digests.add(digest)
 
     async def verify_blob(self, digest: str) -> Path | None:
@@ -109,6 +130,8 @@ def run_agents(
     async def run_all(output: BinaryIO) -> None:
         cluster = Cluster(directory)
         tls = cluster.create_tls_context("worker", is_server=True)
+        client_tls = cluster.create_tls_context("worker")
+        cluster.create_tls_context = lambda _: client_tls  # Each context takes a millisecond and 100 kB.
         async with AsyncExitStack() as stack:
             agents = []
             for index in indexes:
@@ -123,8 +146,9 @@ def run_agents(
                 await stack.enter_async_context(
                     serving.serve_routes([builds.get_route()], listener, tls, msgspec.json, 1)
                 )
-                pool = SleepingPool(index, output)
-                agents.append(Agent(name, link, builds, pool, None, cache_directory))
+                pool = ExecutorPool(arguments.executors, "")
+                agents.append(SimulatedAgent(index, output, name, link, builds, pool, None, cache_directory))
+            gc.freeze()
             await asyncio.gather(*(agent.run_tasks() for agent in agents))
 
     processes.raise_open_file_limit()
@@ -135,7 +159,7 @@ def run_agents(
 
 
 def read_parts(directory: Path) -> list[Part]:
-    decoder = msgspec.json.Decoder(Part)
-    return [
-        part for path in directory.glob("parts-*.log") for part in decoder.decode_lines(path.read_bytes())
-    ]
+    decoder = msgspec.json.Decoder(list[Part])
+    # The last line can be incomplete.
+    contents = (path.read_bytes().rpartition(b"\n")[0] for path in directory.glob("parts-*.log"))
+    return [part for content in contents for parts in decoder.decode_lines(content) for part in parts]

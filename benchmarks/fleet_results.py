@@ -1,71 +1,153 @@
-"""What simulated searches find, at the rates and sizes of the bundled clients with patches/frequent.patch."""
+"""What simulated tasks find and cost, as measured on the bundled clients with patches/frequent.patch."""
 
 import hashlib
-from collections import defaultdict
+import random
+from collections import Counter
 from functools import lru_cache
-from random import Random
 
-from forkhunt.cluster import tasks
+import msgspec
+
+from forkhunt.cluster import api, tasks
 from forkhunt.model import work
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, Reproduction
 from forkhunt.model.triggers import Trigger
 
+# Rates are for one core.
 EVENTS_PER_SECOND = 1_000_000
+SCENARIOS_PER_SECOND = 10
 HITS_PER_SECOND = 5
 # With a corpus of about 20 MB. Here the rate does not fall as the corpus grows.
 CORPUS_ENTRIES_PER_SECOND = 3
+RECHECK_SECONDS = 11.0
+ANALYSIS_SECONDS = 5.0
+CONFIRMATION_SECONDS = 3.0
+RERUN_SECONDS_PER_HIT = 0.035
 HIT_SIZE = 20_000
 CORPUS_ENTRY_SIZE = 7_600
 COMPRESSION_RATIO = 10
 MAX_HIT_CLASS = 200
-# With this build as client0, a search has no hit.
-FIXED_BUILD = b"fixed"
-FIXED_DIGEST = hashlib.sha256(FIXED_BUILD).hexdigest()
-STATISTICS = work.Statistics(
-    100,
-    100,
-    3_000_000,
-    node_count_histogram={16: 60, 64: 40},
-    fired_counts={"drop": 9},
-    compared_counts={"client0": 1000, "client1": 1000},
-)
+CLIENT_NAMES = [f"client{index}" for index in range(5)]
+STAGES = ("large", "large_deep", "small", "small_deep", "operands", "sanitizer", "single_node", "lift")
+WASM_HEADER = b"\0asm\1\0\0\0"
+# Only the first client differs between releases. With this one, it has the frequent bug.
+BUGGY_RELEASE = "buggy"
+
+
+def create_builds(release: str) -> list[bytes]:
+    return [WASM_HEADER + name.encode() for name in (release, *CLIENT_NAMES[1:])]
+
+
+def create_spec(contents: list[bytes], **options: object) -> api.CampaignSpec:
+    digests = (hashlib.sha256(content).hexdigest() for content in contents)
+    builds = {
+        name: api.BuildReference(item, "wasm") for name, item in zip(CLIENT_NAMES, digests, strict=True)
+    }
+    return api.CampaignSpec(api.BuildSet("simulated", 1, builds), **options)
+
+
+BUGGY_SPEC = create_spec(create_builds(BUGGY_RELEASE))
 
 
 def create_cause(index: int) -> Cause:
-    behavior, trigger = Behavior("different_value", "deviation"), Trigger(rules=(("drop",),))
-    return Cause(f"signature-{index}", "a summary of about this length " * 3, ("a",), behavior, trigger)
+    behavior, trigger = Behavior("different_value", "deviation"), Trigger(rules=((f"rule {index}",),))
+    summary = "a summary of about this length " * 3
+    return Cause(f"signature-{index}", summary, (CLIENT_NAMES[0],), behavior, trigger)
 
 
-def create_scenario(random: Random, size: int) -> bytes:
+def create_scenario(size: int) -> bytes:
     return random.randbytes(size // COMPRESSION_RATIO).ljust(size)
 
 
-def simulate_search(task: tasks.ExploreTask, part: int, *, has_bug: bool) -> work.ExploreResult:
-    """Like a real search, it is a pure function. A few classes have most of the hits."""
-    return _simulate_part(f"{task.seed} {task.first_part + part}", task.event_budget, has_bug)
+def create_reproduction(cause_index: int = 0) -> Reproduction:
+    """Its height tells an analysis the cause."""
+    clients = (CLIENT_NAMES[1],), (CLIENT_NAMES[0],)
+    return Reproduction(create_scenario(HIT_SIZE), cause_index + 1, ("00", "01"), clients, "", 9, 1, 1)
 
 
-@lru_cache(maxsize=32)
-def _simulate_part(seed: str, event_budget: int, has_bug: bool) -> work.ExploreResult:
-    """The preloaded units are equal. Without the cache, 8,000 regenerations hold 40 GB on one machine."""
-    random, seconds = Random(seed), event_budget // EVENTS_PER_SECOND
-    hits = defaultdict(list)
-    for _ in range(HITS_PER_SECOND * seconds * has_bug):
-        hits[min(MAX_HIT_CLASS, int(random.paretovariate(1)))].append(create_scenario(random, HIT_SIZE))
-    duplicates = tuple(
-        work.DuplicateHits(
-            create_cause(0).signature,
-            len(scenarios),
-            Reproduction(scenarios[0], 3, ("00", "01"), (("client1",), ("client0",)), "", 9, 1, 1),
-            ambiguous_scenarios=tuple(scenarios),
-            hit_class=f"class-{hit_class}",
-        )
-        for hit_class, scenarios in hits.items()
+def create_statistics(scenario_count: int) -> work.Statistics:
+    actions = ("drop", "delay", "crash", "partition", "mutate", "duplicate", "inject", "submit", "skew")
+    return work.Statistics(
+        scenario_count,
+        scenario_count,
+        30_000 * scenario_count,
+        node_count_histogram=dict.fromkeys((16, 24, 32, 48, 64), scenario_count // 5),
+        fired_counts=dict.fromkeys(actions, scenario_count),
+        compared_counts=dict.fromkeys(CLIENT_NAMES, 10 * scenario_count),
     )
+
+
+def create_hit_batches(hit_count: int) -> tuple[tasks.HitBatch, ...]:
+    """No simulated executor reads them, so they are random bytes of the compressed size."""
+    starts = range(0, hit_count, tasks.MAX_BATCH_LENGTH)
+    counts = (min(tasks.MAX_BATCH_LENGTH, hit_count - start) for start in starts)
+    return tuple(tasks.HitBatch(random.randbytes(n * HIT_SIZE // COMPRESSION_RATIO), n) for n in counts)
+
+
+@lru_cache(maxsize=64)
+def _create_duplicates(variant: int, hit_count: int) -> tuple[work.DuplicateHits, ...]:
+    """A few classes have most of the hits."""
+    generator, signature = random.Random(variant), create_cause(0).signature
+    counts = Counter(min(MAX_HIT_CLASS, int(generator.paretovariate(1))) for _ in range(hit_count))
+    return tuple(
+        work.DuplicateHits(signature, count, create_reproduction(), hit_class=f"class-{hit_class}")
+        for hit_class, count in counts.items()
+    )
+
+
+def simulate_unit(
+    task: tasks.ExploreTask, limits: tasks.ResultLimits, has_bug: bool
+) -> tuple[tasks.Explored, float]:
+    """Return the merged result of all parts of `task`, as an agent packs it, and the seconds of one part."""
+    seconds = task.event_budget / EVENTS_PER_SECOND
+    scenario_count = task.scenario_limit or int(SCENARIOS_PER_SECOND * seconds)
+    seconds = min(seconds, scenario_count / SCENARIOS_PER_SECOND)
+    entry_count = CORPUS_ENTRIES_PER_SECOND * seconds
+    if limits.corpus_size is not None:
+        entry_count = min(entry_count, limits.corpus_size / CORPUS_ENTRY_SIZE)
     corpus = tuple(
-        work.CorpusEntry(create_scenario(random, CORPUS_ENTRY_SIZE), (random.getrandbits(56),))
-        for _ in range(CORPUS_ENTRIES_PER_SECOND * seconds)
+        work.CorpusEntry(create_scenario(CORPUS_ENTRY_SIZE), (random.getrandbits(56),))
+        for _ in range(int(entry_count * task.part_count + random.random()))
     )
-    audit_sample = work.AuditSample(create_scenario(random, HIT_SIZE), "", b"")
-    return work.ExploreResult(STATISTICS, corpus, duplicates=duplicates, audit_samples=(audit_sample,))
+    hit_count = int(HITS_PER_SECOND * seconds * task.part_count) * has_bug
+    omitted_count = hit_count if limits.omits_hits else 0
+    result = work.ExploreResult(
+        create_statistics(scenario_count * task.part_count),
+        corpus,
+        duplicates=_create_duplicates(random.randrange(16), hit_count),
+        audit_samples=(work.AuditSample(create_scenario(HIT_SIZE), "", b""),) if limits.has_audit else (),
+    )
+    outcome = tasks.Explored(
+        result,
+        stage_cpu_seconds=dict.fromkeys(STAGES, seconds * task.part_count / (len(STAGES) + 1)),
+        hit_batches=create_hit_batches(hit_count - omitted_count),
+        omitted_digests={
+            part: random.randbytes(8) for part in range(task.part_count if omitted_count else 0)
+        },
+        omitted_count=omitted_count,
+    )
+    return outcome, seconds
+
+
+def simulate_task(assignment: tasks.Assignment, payloads: list[bytes]) -> tuple[tasks.Outcome, float]:
+    """Return the outcome, and the seconds of each part on a real executor. No check finds anything."""
+    match task := assignment.task:
+        case tasks.ExploreTask():
+            return simulate_unit(task, assignment.limits, assignment.build_set == BUGGY_SPEC.build_set)
+        case tasks.AnalyzeTask():
+            candidate = msgspec.msgpack.decode(payloads[0], type=Reproduction)
+            minimized = None if task.is_sample else msgspec.structs.replace(candidate, scenario=b"minimized")
+            return tasks.Analyzed(
+                work.Analysis(create_cause(candidate.height - 1), minimized)
+            ), ANALYSIS_SECONDS
+        case tasks.ConfirmTask():
+            confirmation = work.Confirmation(task.replay_count, task.replay_count)
+            return tasks.Confirmed((confirmation,) * len(task.forms)), CONFIRMATION_SECONDS
+        case tasks.RecheckTask():
+            return tasks.Rechecked(work.RecheckResult(create_statistics(100))), RECHECK_SECONDS
+        case tasks.RerunTask():
+            hit_count = max(1, sum(map(len, payloads)) * COMPRESSION_RATIO // HIT_SIZE)
+            return tasks.Explored(
+                work.ExploreResult(create_statistics(hit_count))
+            ), RERUN_SECONDS_PER_HIT * hit_count
+    return tasks.Audited(None), RERUN_SECONDS_PER_HIT

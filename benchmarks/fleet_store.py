@@ -1,160 +1,165 @@
-"""Writes a storage node's directory with the records of a long campaign, for `cluster_fleet.py`.
+"""Writes a storage node's directory with an aged log and its checkpoint, for `cluster_fleet.py`.
 
-Usage: python benchmarks/fleet_store.py DIRECTORY --findings 50 --hours 72
+Usage: python benchmarks/fleet_store.py DIRECTORY --hours 72 --build-sets 3500
 
-The hours are those of 1,000 eight-core machines, on builds with a frequent bug.
-The checkpoint is as old as a checkpoint can be.
+The checkpoint is the real reducer's state after every record of the log. Findings and settled campaigns come
+from the real scheduler too. Hour 72 would be 21 million units, so only the last `--recent-units` have their
+real size. Each earlier hour is `--units-per-hour` large ones, with the part numbers and totals of that hour.
 """
 
 import argparse
 import hashlib
 import itertools
-import multiprocessing
-import random
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
+import fleet_results as results
 import msgspec
-from fleet_results import (
-    CORPUS_ENTRY_SIZE,
-    EVENTS_PER_SECOND,
-    HIT_SIZE,
-    STATISTICS,
-    create_cause,
-    create_scenario,
-    simulate_search,
-)
+from memory_cluster import STREAM, MemoryCluster
+from msgspec.structs import replace
 
-from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster import records, tasks
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.replication import checkpoint
-from forkhunt.cluster.coordinator.state.reducer import apply_record
-from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
+from forkhunt.cluster.coordinator.scheduling.planner import compute_unit_id
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.streams import Entry
-from forkhunt.cluster.worker.results import list_hits
 from forkhunt.model import work
 
-STREAM = 1
-TEMPLATE_ID = b"unit-%016d" % 0
-PART_COUNT = 8
 UNIT_EVENT_BUDGET = tuning.BASE_EVENT_BUDGET * tuning.MAX_BUDGET_FACTOR
-UNIT_CPU_SECONDS = PART_COUNT * UNIT_EVENT_BUDGET / EVENTS_PER_SECOND
-UNITS_PER_HOUR = 1000 * 3600 * EVENTS_PER_SECOND // UNIT_EVENT_BUDGET
+PART_SECONDS = UNIT_EVENT_BUDGET // results.EVENTS_PER_SECOND
+# Every one of the `--build-sets` has rerun them.
+OLD_HIT_COUNT = 320
 
 
-def create_spec(digests: list[str]) -> api.CampaignSpec:
-    references = {f"client{index}": api.BuildReference(item, "wasm") for index, item in enumerate(digests)}
-    return api.CampaignSpec(api.BuildSet("simulated", 1, references))
+class History(MemoryCluster):
+    def __init__(self) -> None:
+        super().__init__()
+        self.builds: set[bytes] = set()
 
+    def start_release(self, name: str, **options: object) -> str:
+        self.builds.update(contents := results.create_builds(name))
+        return self.start_campaign(results.create_spec(contents, **options))
 
-SMALL_BUILDS = (b"a", b"b")
-STORED_SPEC = create_spec([hashlib.sha256(content).hexdigest() for content in SMALL_BUILDS])
-
-
-def generate_records(arguments: argparse.Namespace) -> Iterator[records.LogRecord]:
-    """Yield the records that precede those of the units."""
-    spec, generator = STORED_SPEC, random.Random(0)
-    campaign, build_set = spec.get_id(), spec.build_set.get_id()
-    builds = BuildState(build_set, spec.build_set, spec.build_set.get_digest_key())
-    yield records.CampaignStarted(campaign, build_set, spec, "admin", 0.0)
-    for index in range(tuning.MAX_KEPT_HITS // tasks.MAX_BATCH_LENGTH if arguments.hours else 0):
-        hits = (create_scenario(generator, HIT_SIZE) for _ in range(tasks.MAX_BATCH_LENGTH))
-        yield records.Payload(msgspec.msgpack.encode(tasks.compress_items(hits)))
-        yield records.HitsKept(build_set, (STREAM, 1 + 2 * index), tasks.MAX_BATCH_LENGTH)
-    for cause in map(create_cause, range(arguments.findings)):
-        finding = grouping.compute_finding_id(builds, cause.signature)
-        yield records.OccurrenceSaved(
-            records.Occurrence(finding, finding, build_set, cause, (1, 0), (1, 0), 3, 9, 2, "worker"), (), 0
+    def run_task(self, assignment: tasks.Assignment) -> tuple[tasks.Outcome, float]:
+        inputs = (self.log.records[index] for _, index in tasks.get_inputs(assignment.task))
+        limits = tasks.ResultLimits(corpus_size=0, has_audit=False)
+        return results.simulate_task(
+            replace(assignment, limits=limits), [*map(records.get_payload_data, inputs)]
         )
-    for index in range(int(arguments.hours * tuning.MAX_CORPUS_SIZE / CORPUS_ENTRY_SIZE)):
-        entry = work.CorpusEntry(create_scenario(generator, CORPUS_ENTRY_SIZE), (index,))
-        yield records.CorpusExtended(
-            f"stored/{index * CORPUS_ENTRY_SIZE // tuning.MAX_CORPUS_SIZE:012}", entry
+
+    def save_findings(self, campaign: str, cause_indexes: range, hit_count: int) -> None:
+        """Let the first unit of the open `campaign` find those causes, and keep `hit_count` hits."""
+        candidates, builds = [*map(results.create_reproduction, cause_indexes)], self.get_builds(campaign)
+        while candidates or builds.pending_occurrences or builds.get_tasks(tasks.AnalyzeTask):
+            [assignment] = self.poll_tasks("machine/0", 1, 1)
+            outcome, seconds = self.run_task(assignment)
+            if isinstance(assignment.task, tasks.ExploreTask) and candidates:
+                result = replace(outcome.result, candidates=tuple(candidates), duplicates=())
+                outcome, candidates = (
+                    tasks.Explored(result, hit_batches=results.create_hit_batches(hit_count)),
+                    [],
+                )
+            self.submit_outcome("machine/0", assignment.task, outcome, seconds)
+
+    def get_builds(self, campaign: str):
+        return self.state.builds[self.state.campaigns[campaign].build_set]
+
+    def add_settled_releases(self, release_count: int, finding_count: int) -> None:
+        """Add a blocked release, and then `release_count` that have fixed its findings."""
+        campaign = self.start_release("first", scenario_limit=tuning.MIN_SCENARIO_LIMIT)
+        self.save_findings(campaign, range(finding_count, 2 * finding_count), OLD_HIT_COUNT)
+        for index in range(release_count):
+            campaign = self.start_release(f"commit {index}", scenario_limit=tuning.MIN_SCENARIO_LIMIT)
+            self.run_until_idle(self.run_task)
+        assert self.get_status(campaign).verdict.verdict == "clean"
+
+    def add_units(self, campaign_id: str, sizes: Iterator[tuple[int, int]], executor_count: int) -> None:
+        """Issue and complete a unit for each first part and number of parts in `sizes`."""
+        campaign, builds = self.state.campaigns[campaign_id], self.get_builds(campaign_id)
+        finding = grouping.compute_finding_id(builds, results.create_cause(0).signature)
+        for first_part, part_count in sizes:
+            unit = tasks.ExploreTask(
+                id=compute_unit_id(campaign.id, STREAM, first_part),
+                build_set=builds.id,
+                campaign=campaign.id,
+                seed=0,
+                first_part=first_part,
+                part_count=part_count,
+                event_budget=UNIT_EVENT_BUDGET,
+                scenario_limit=None,
+                options=campaign.spec.search,
+                corpus=self.state.get_snapshot(self.state.get_corpus_feed(campaign)),
+                known=self.state.get_snapshot(builds.id),
+            )
+            seconds, elapsed_s = PART_SECONDS * part_count, first_part * PART_SECONDS / executor_count
+            hit_count = results.HITS_PER_SECOND * seconds
+            statistics = results.create_statistics(results.SCENARIOS_PER_SECOND * seconds)
+            completion = records.TaskCompleted(builds.id, unit.id, "machine/0", seconds, statistics)
+            self.save_record(records.UnitIssued(unit, elapsed_s, 0, (0, executor_count), True))
+            self.save_record(records.HitsOmitted(tasks.OmittedHits(unit, {0: bytes(8)}, hit_count)))
+            self.save_record(replace(completion, hits={finding: hit_count}, work_seconds=seconds))
+
+    def add_hours(self, campaign_id: str, arguments: argparse.Namespace) -> None:
+        campaign, executor_count = self.state.campaigns[campaign_id], arguments.agents * arguments.executors
+        interval = int(time.time() // tuning.CORPUS_GENERATION_INTERVAL_S)
+        # Of a past generation, the state has little more than the name. The current one starts to fill.
+        for index in range(interval - int(arguments.hours), interval + 1):
+            entry = work.CorpusEntry(results.create_scenario(results.CORPUS_ENTRY_SIZE), (index,))
+            self.save_record(records.CorpusExtended(f"{campaign.get_corpus_name()}/{index:012}", entry))
+        end = int(arguments.hours * 3600 * executor_count / PART_SECONDS)
+        recent_start = max(campaign.next_part, end - arguments.recent_units * arguments.executors)
+        count, start = int(arguments.hours * arguments.units_per_hour), campaign.next_part
+        bounds = sorted(
+            {start + (recent_start - start) * index // max(1, count) for index in range(count + 1)}
         )
-    for index in range(int(arguments.hours * 3600 * tuning.AUDITS_PER_SECOND)):
-        audit = tasks.AuditTask(id=f"audit-{index:016}", build_set=build_set, sample=(STREAM, 0))
-        yield records.Payload(create_scenario(generator, HIT_SIZE))
-        yield records.TaskAdded(audit)
-        yield records.TaskCompleted(build_set, audit.id, "machine-0/0", 0.1)
-
-
-def create_unit_records() -> tuple[records.UnitIssued, records.HitsOmitted, records.TaskCompleted]:
-    """The units differ only in their ids, so their digests are right without computing each."""
-    spec, empty = STORED_SPEC, tasks.FeedSnapshot(api.compute_id("corpus"))
-    unit = tasks.ExploreTask(
-        id=TEMPLATE_ID.decode(),
-        build_set=spec.build_set.get_id(),
-        campaign=spec.get_id(),
-        seed=0,
-        first_part=0,
-        part_count=PART_COUNT,
-        event_budget=UNIT_EVENT_BUDGET,
-        scenario_limit=None,
-        options=spec.search,
-        corpus=empty,
-        known=empty,
-    )
-    parts = [
-        list_hits(tasks.Explored(simulate_search(unit, part, has_bug=True))) for part in range(PART_COUNT)
-    ]
-    digests, hit_count = dict(enumerate(map(tasks.hash_hits, parts))), sum(map(len, parts))
-    hit_counts = {api.compute_id("finding"): hit_count}
-    return (
-        records.UnitIssued(unit, 0.0),
-        records.HitsOmitted(tasks.OmittedHits(unit, digests, hit_count)),
-        records.TaskCompleted(
-            unit.build_set, unit.id, "machine-0/0", UNIT_CPU_SECONDS, STATISTICS, hit_counts
-        ),
-    )
-
-
-def generate_entries(arguments: argparse.Namespace) -> Iterator[bytes]:
-    yield from (records.encode_entry(record, {}) for record in generate_records(arguments))
-    templates = [records.encode_entry(record, {}) for record in create_unit_records()]
-    for index in range(int(arguments.hours * UNITS_PER_HOUR)):
-        yield from [template.replace(TEMPLATE_ID, b"unit-%016d" % index) for template in templates]
-
-
-def write_checkpoint(directory: Path, arguments: argparse.Namespace) -> None:
-    """A unit's other records change only counters, and applying them would take most of an hour."""
-    state, unit_records = CoordinatorState(), create_unit_records()
-    unit_count = int(arguments.hours * UNITS_PER_HOUR) - checkpoint.RECORDS_PER_CHECKPOINT // len(
-        unit_records
-    )
-    if unit_count <= 0:
-        return
-    for index, record in enumerate(generate_records(arguments)):
-        apply_record(state, (STREAM, index), record)
-    state.applied[STREAM] = index + 1 + len(unit_records) * unit_count
-    for omitted_index in range(index + 2, state.applied[STREAM], len(unit_records)):
-        apply_record(state, (STREAM, omitted_index), unit_records[1])
-    campaign = state.campaigns[STORED_SPEC.get_id()]
-    campaign.completed_unit_count = unit_count
-    campaign.unit_cpu_seconds = unit_count * unit_records[2].cpu_seconds
-    (directory / CHECKPOINT_NAME).write_bytes(checkpoint.compress_checkpoint(msgspec.msgpack.encode(state)))
+        large = ((first, last - first) for first, last in itertools.pairwise(bounds))
+        recent = ((first, arguments.executors) for first in range(recent_start, end, arguments.executors))
+        self.add_units(campaign_id, itertools.chain(large, recent), executor_count)
 
 
 def write_store(directory: Path, arguments: argparse.Namespace) -> None:
+    history = History()
+    if arguments.build_sets:
+        history.add_settled_releases(arguments.build_sets, arguments.findings)
+    if arguments.has_bug:
+        campaign = history.start_release(results.BUGGY_RELEASE)
+        history.save_findings(
+            campaign, range(arguments.findings), arguments.kept_hits if arguments.hours else 0
+        )
+        history.add_hours(campaign, arguments)
     (directory / "builds").mkdir(parents=True)
-    for content in SMALL_BUILDS:
+    for content in history.builds:
         (directory / "builds" / hashlib.sha256(content).hexdigest()).write_bytes(content)
-    process = multiprocessing.Process(target=write_checkpoint, args=(directory, arguments))
-    process.start()
-    entries = map(Entry, itertools.repeat(STREAM), itertools.count(), generate_entries(arguments))
+    history.state.frontier.update(history.state.applied)
+    (directory / CHECKPOINT_NAME).write_bytes(
+        checkpoint.compress_checkpoint(msgspec.msgpack.encode(history.state))
+    )
+    entries = (
+        Entry(STREAM, index, records.encode_entry(item, {})) for index, item in enumerate(history.log.records)
+    )
     with closing(LogStore(directory)) as store:
-        while batch := list(itertools.islice(entries, 20_000)):
+        while batch := list(itertools.islice(entries, 2000)):
             store.append_entries(batch)
         store.set_disk_state("complete")
-    process.join()
 
 
 def add_store_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--findings", type=int, default=50, help="saved findings to preload")
-    parser.add_argument("--hours", type=float, default=0, help="of a fleet's records to preload")
+    parser.add_argument("--agents", type=int, default=1000)
+    parser.add_argument("--executors", type=int, default=64, help="of each agent")
+    parser.add_argument(
+        "--no-bug", dest="has_bug", action="store_false", help="the campaign is on correct builds"
+    )
+    parser.add_argument("--findings", type=int, default=50, help="of each blocked release")
+    parser.add_argument("--build-sets", type=int, default=0, help="settled releases before the campaign")
+    parser.add_argument("--hours", type=float, default=0, help="the age of the campaign")
+    parser.add_argument("--kept-hits", type=int, default=tuning.MAX_KEPT_HITS, help="of an aged campaign")
+    parser.add_argument("--recent-units", type=int, default=2000)
+    parser.add_argument("--units-per-hour", type=int, default=100, help="0 leaves the earlier parts out")
 
 
 if __name__ == "__main__":

@@ -1,13 +1,14 @@
 """During a fault, a busy client does not pile up requests whose handshakes would delay the recovery."""
 
 import threading
-import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_harness import TIMEOUT_S, wait_until
 
 from forkhunt.cluster.admin import client
+from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS, ConnectionPool
 from forkhunt.model.errors import UnavailableError
 
@@ -57,12 +58,26 @@ def test_reads_avoid_a_paused_coordinator_until_it_replies(stopped_cluster, coor
 
 
 @pytest.mark.parametrize("outcome", ["recovery", "one_recovery", "refusal"])
-def test_storage_outage_does_not_multiply_the_requests(stopped_cluster, coordinators, outcome):
+def test_storage_outage_does_not_multiply_the_requests(stopped_cluster, coordinators, monkeypatch, outcome):
+    # By thread: its attempts to send the request to a further coordinator.
+    attempt_counts, reserve_pool = Counter(), HedgedCaller._reserve_pool
+
+    def count_attempt(*arguments, **options):
+        pool = reserve_pool(*arguments, **options)
+        attempt_counts[threading.get_ident()] += 1
+        reserved_pools.extend(filter(None, [pool]))
+        return pool
+
+    def has_tried_all_coordinators():
+        return sum(count >= 3 for count in list(attempt_counts.values())) == REQUEST_COUNT
+
+    reserved_pools = []
+    monkeypatch.setattr(HedgedCaller, "_reserve_pool", count_attempt)
     with ThreadPoolExecutor(REQUEST_COUNT) as pool:
         replies = [pool.submit(stopped_cluster.admin.get_health) for _ in range(REQUEST_COUNT)]
-        wait_until(lambda: len(coordinators.requests) >= REQUEST_COUNT)
-        time.sleep(50 * HEDGE_DELAY_S)
-        request_count = len(coordinators.requests)
+        wait_until(has_tried_all_coordinators)
+        request_count = len(reserved_pools)
+        wait_until(lambda: len(coordinators.requests) >= request_count)
         if outcome == "one_recovery":
             coordinators.is_running[0].set()
             assert {reply.result().worker_count for reply in replies} == {0}

@@ -1,14 +1,18 @@
 """`clean` means that the planned campaign ran, and bad input starts nothing."""
 
 import os
+import re
 import signal
 import time
 from pathlib import Path
 
 import pytest
-from gate_harness import INPUTS, call_command, run_campaign, wait_until
+from gate_harness import INPUTS, TIMEOUT_S, call_command, run_campaign, wait_until
 
 from forkhunt.cluster.admin.launcher import LocalCluster
+from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.transport.pool import ConnectionPool
 
 DURATION_S = 12
 
@@ -16,6 +20,21 @@ DURATION_S = 12
 def wait_for_minimums(gate, campaign):
     """Return once enough has run that only the campaign's limit keeps it from `clean`."""
     wait_until(lambda: all(item["code"] != "minimum" for item in gate.query_verdict(campaign)["reasons"]))
+
+
+def wait_for_scheduling(gate, duration_s):
+    """Return once the scheduler has run passes for `duration_s`. A gap between them does not count."""
+    cluster = Cluster(gate.directory)
+    pool = ConnectionPool(cluster.create_tls_context("reader"), cluster.coordinators[0], "coordinator")
+
+    def count_passes():
+        text = pool.send_request("GET", "/metrics", None, TIMEOUT_S).decode()
+        return float(re.search(r"^forkhunt_scheduling_passes_total (.*)", text, re.MULTILINE)[1])
+
+    while duration_s > 0:
+        pass_count, started_at = count_passes(), time.monotonic()
+        wait_until(lambda pass_count=pass_count: count_passes() > pass_count)
+        duration_s -= min(time.monotonic() - started_at, 2 * tuning.MIN_POLL_INTERVAL_S)
 
 
 def list_executor_ids(gate):
@@ -65,7 +84,7 @@ def test_frozen_executors_do_not_use_up_the_duration(gate, workspace, running_co
         for process_id in frozen_ids:
             os.kill(process_id, signal.SIGSTOP)
         remaining_s = DURATION_S - gate.get_status(campaign)["elapsed_s"]
-        time.sleep(remaining_s + 2)
+        wait_for_scheduling(gate, remaining_s + 2)
         status = gate.get_status(campaign)
     finally:
         for process_id in frozen_ids:

@@ -54,7 +54,9 @@ MAX_MERGED_HIT_SIZE: Final = MAX_BODY_SIZE // 4
 _logger = logging.getLogger(__name__)
 
 
-class _PartResult(NamedTuple):
+class TaskResult(NamedTuple):
+    """What a task, or one of its parts, has returned and cost."""
+
     outcome: Outcome
     cpu_seconds: float = 0.0
     work_seconds: float = 0.0
@@ -192,21 +194,11 @@ class Agent:
 
     async def _run_assignment(self, assignment: Assignment) -> None:
         task = assignment.task
-        part_count = tasks.count_parts(task)
-        parts = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
-        if len(results := list(filter(None, parts))) < part_count:
+        if (result := await self._run_parts(assignment)) is None:
             self._release_task(task)
             self._has_capacity.set()
             return
-        outcomes = [result.outcome for result in results]
-        cpu_seconds = sum(result.cpu_seconds for result in results)
-        outcome = outcomes[0]
-        if part_count > 1:
-            outcome = merge_parts(list(map(get_evidence, outcomes)))
-            if failure := next((item for item in outcomes if isinstance(item, Failed)), None):
-                # The unit may never complete, so the hits and reports of its other parts are saved now.
-                await self._submit(task, structs.replace(outcome, is_final=False))
-                outcome = structs.replace(failure, observations=Observations())
+        outcome, cpu_seconds, work_seconds = result
         if assignment.limits.thins_samples and isinstance(outcome, Explored):
             outcome = self._thinner.thin_samples(task.build_set, outcome)
         # Without a submission, the next poll releases the lease, and the task is assigned again.
@@ -214,7 +206,6 @@ class Agent:
             self._failed_build_sets.add(task.build_set)
         else:
             self._failed_build_sets.discard(task.build_set)
-            work_seconds = sum(result.work_seconds for result in results)
             outcome = await self._submit(task, outcome, cpu_seconds, work_seconds)
             self._usage.record_event(task.build_set, "first_result")
             self._usage.record_event(task.build_set, "last_result")
@@ -232,7 +223,25 @@ class Agent:
     def _release_task(self, task: tasks.Task) -> None:
         del self._demands[task.id], self._saved_lengths[task.id], self._assignments[task.id]
 
-    async def _run_part(self, assignment: Assignment, part: int) -> _PartResult | None:
+    async def _run_parts(self, assignment: Assignment) -> TaskResult | None:
+        """Return the merged result of all parts, or None if another worker has completed the task."""
+        task = assignment.task
+        part_count = tasks.count_parts(task)
+        parts = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
+        if len(results := list(filter(None, parts))) < part_count:
+            return None
+        outcomes = [result.outcome for result in results]
+        outcome = outcomes[0]
+        if part_count > 1:
+            outcome = merge_parts(list(map(get_evidence, outcomes)))
+            if failure := next((item for item in outcomes if isinstance(item, Failed)), None):
+                # The unit may never complete, so the hits and reports of its other parts are saved now.
+                await self._submit(task, structs.replace(outcome, is_final=False))
+                outcome = structs.replace(failure, observations=Observations())
+        cpu_seconds = sum(result.cpu_seconds for result in results)
+        return TaskResult(outcome, cpu_seconds, sum(result.work_seconds for result in results))
+
+    async def _run_part(self, assignment: Assignment, part: int) -> TaskResult | None:
         """Return None if another worker has completed the task."""
         task, started_at = assignment.task, time.monotonic()
         try:
@@ -252,7 +261,7 @@ class Agent:
             # The parts of the next unit usually take this executor, and a poll would bring nothing.
             if self._count_free_executors():
                 self._has_capacity.set()
-        return _PartResult(outcome, cpu_seconds, work_seconds)
+        return TaskResult(outcome, cpu_seconds, work_seconds)
 
     async def _run_job(self, assignment: Assignment, part: int, held: tasks.Task) -> tuple[Outcome, float]:
         """`held` is the task of `assignment`, or the rerun for which that unit runs again."""
