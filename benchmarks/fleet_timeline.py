@@ -209,9 +209,11 @@ class Timeline:
             self.status,
             sum(node.last_values["forkhunt_worker_executors",] for node in self.workers),
         )
-        cpu_seconds = sum(status.cpu_seconds.values())
+        # `status.cpu_seconds` also has earlier campaigns on these builds, and the start of each executor.
+        seconds = select_series((self.totals[node] for node in self.workers), EXECUTOR_SECONDS)
+        computing_s = sum(value for key, value in seconds.items() if key[1] == "computing")
         closed_s = min((when for when, item in self.answers if item.close_reason), default=math.nan)
-        limit_s = cpu_seconds / executor_count
+        limit_s = computing_s / executor_count
         latencies = [query.latency_s for query in self.queries]
         rows = {
             "Workers; executors": f"{len(self.workers)}; {executor_count:.0f}",
@@ -219,11 +221,14 @@ class Timeline:
             "Builds saved and campaign started": f"{status.started_at - self.start:.1f} s",
             "Campaign closed": f"{closed_s - self.start:.1f} s",
             "Total": f"{self.end - self.start:.1f} s",
-            "Limit: the CPU time of all saved tasks, divided by the executors": f"{limit_s:.1f} s",
+            "Limit: the executors' time of computing, divided by their number": f"{limit_s:.1f} s",
+            "The same for the search alone": f"{seconds['explore', 'computing'] / executor_count:.1f} s",
             "Total over limit": f"{(self.end - self.start) / limit_s:.2f}" if limit_s else "",
             "Unique scenarios; findings": f"{status.statistics.unique_scenario_count}; "
             f"{status.verdict.finding_count}",
-            "CPU seconds": ", ".join(f"{k} {v:.0f}" for k, v in Counter(status.cpu_seconds).most_common()),
+            "CPU seconds of the builds; `explore` is without its stages": ", ".join(
+                f"{k} {v:.0f}" for k, v in Counter(status.cpu_seconds).most_common()
+            ),
             "Status query at the client: p50; p99; refused": f"{1000 * get_quantile(latencies, 0.5):.0f} ms; "
             f"{1000 * get_quantile(latencies, 0.99):.0f} ms; {len(self.queries) - len(self.answers)}",
         }
