@@ -159,13 +159,26 @@ def format_wide_recursion():
         {loads} (call $recurse (i32.sub (local.get $depth) (i32.const 1))) {"(i64.rotl) " * 4000})"""
 
 
-def run_wide_recursion(tmp_path):
-    build = write_build(tmp_path, assemble_client(WIDE_CALL, format_wide_recursion()))
+def format_multi_value_recursion():
+    # Two bytes of code put 999 operands on the stack, so 400 frames are charged 80 KiB and need 350 MB.
+    # The branch with those operands never runs, and only sizes the frame.
+    types = "i64 " * 999
+    return f"""(func $produce (result {types}) {"(i64.load (i32.const 0)) " * 999})
+        (func $consume (param {types} i64) (result i64) (local.get 999))
+        (func $recurse (param $depth i32) (result i64)
+        (if (i32.eqz (local.get $depth)) (then (return (i64.const 0))))
+        (if (i32.ge_s (local.get $depth) (i32.const 0))
+            (then (return (call $recurse (i32.sub (local.get $depth) (i32.const 1))))))
+        {"(call $produce) " * 110} (call $recurse (i32.const 0)) {"(call $consume) " * 110})"""
+
+
+def run_recursion(tmp_path, functions):
+    build = write_build(tmp_path, assemble_client(WIDE_CALL, functions))
     return run_with_limit("-s 8192", RECURSION, build.path)
 
 
 def test_stack_limit_of_the_host_is_no_client_failure(tmp_path):
-    result = run_wide_recursion(tmp_path)
+    result = run_recursion(tmp_path, format_multi_value_recursion())
     assert result.stdout == ""
     assert "HostLimitError: a WebAssembly build has frames" in result.stderr
 
@@ -178,7 +191,7 @@ def write_finalizing_build(directory, value, timer_code=""):
     step = f"(if (global.get $has_started) (then {timer_code})) (global.set $has_started (i32.const 1))"
     declarations = f'(data (i32.const 0) "{data}") (global $has_started (mut i32) (i32.const 0))'
     return write_build(
-        directory, assemble_client(step, declarations + format_wide_recursion() * bool(timer_code))
+        directory, assemble_client(step, declarations + format_multi_value_recursion() * bool(timer_code))
     )
 
 
@@ -205,9 +218,13 @@ def test_stack_limit_of_the_host_keeps_an_earlier_divergence(tmp_path):
     assert engine.confirm(other_candidate, 3).reproduced_count == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host's frame sizes decide the depth")
 def test_recursion_within_the_portable_stack_limit_succeeds(tmp_path):
-    assert run_wide_recursion(tmp_path).stdout == "\n"
+    assert run_recursion(tmp_path, format_wide_recursion()).stdout == "\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its frames have over 128 times their estimate")
+def test_recursion_with_110_000_live_operands_succeeds(tmp_path):
+    assert run_recursion(tmp_path, format_multi_value_recursion()).stdout == "\n"
 
 
 COMPILATION = """

@@ -3,7 +3,7 @@
 import platform
 from typing import Final
 
-# The default of Linux. It holds wasmtime's limit of the native stack, and the frames of its callers.
+# The default of Linux. Without numba, it holds wasmtime's limit of the native stack and its callers' frames.
 MINIMUM_STACK_SIZE: Final = 8 << 20
 _SUPPORTED_HOSTS: Final = (("Linux", "x86_64"), ("Linux", "aarch64"))
 

@@ -62,6 +62,23 @@ def _emit_call(builder: Any, address: Any, *arguments: Any) -> Any:
     return builder.call(builder.inttoptr(address, function_type.as_pointer()), arguments)
 
 
+def _emit_call_on_stack(builder: Any, stack_top: Any, *arguments: Any) -> Any:
+    """A dynamic allocation of the distance to `stack_top` moves the stack pointer there, on any processor."""
+    pointer_type = cgutils.voidptr_t
+    save = builder.module.declare_intrinsic("llvm.stacksave", fnty=ir.FunctionType(pointer_type, []))
+    restore = builder.module.declare_intrinsic(
+        "llvm.stackrestore", fnty=ir.FunctionType(ir.VoidType(), [pointer_type])
+    )
+    saved = builder.call(save, [])
+    distance = builder.sub(builder.ptrtoint(saved, _INT64), stack_top)
+    space = builder.alloca(ir.IntType(8), distance)
+    # Without a use, the optimizer would remove the allocation.
+    builder.asm(ir.FunctionType(ir.VoidType(), [space.type]), "", "r,~{memory}", [space], side_effect=True)
+    result = _emit_call(builder, *arguments)
+    builder.call(restore, [saved])
+    return result
+
+
 @_compile_as(lambda builder, address: _emit_load(builder, address, 8))
 def load_uint8(address: int) -> int:
     """Read one byte."""
@@ -129,3 +146,11 @@ def _bind_function(address: int) -> Callable[..., int]:
 def call_function(address: int, first: int, second: int, third: int, fourth: int, fifth: int) -> int:
     """Call a C function of up to five integer or pointer parameters."""
     return _bind_function(int(address))(int(first), int(second), int(third), int(fourth), int(fifth))
+
+
+@_compile_as(_emit_call_on_stack)
+def call_on_stack(
+    stack_top: int, address: int, first: int, second: int, third: int, fourth: int, fifth: int
+) -> int:
+    """As `call_function`, on the stack below `stack_top`. The plain form stays on the thread's stack."""
+    return call_function(address, first, second, third, fourth, fifth)

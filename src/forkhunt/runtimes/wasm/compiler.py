@@ -30,9 +30,9 @@ from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.source_digest import compute_source_digest
-from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.binary import HEADER
 from forkhunt.runtimes.wasm.rewriter import Instrumentation, ModuleInfo, rewrite_module
+from forkhunt.runtimes.wasm.stack import WASM_STACK_SIZE
 
 Value = TypeVar("Value")
 
@@ -86,8 +86,8 @@ def create_engine(*, multi_memory: bool = True, parallel: bool = False) -> wasmt
     config.consume_fuel = True
     config.cranelift_nan_canonicalization = True
     # wasmtime checks the limit against the size of asynchronous stacks, although none is used.
-    wasmtime._ffi.wasmtime_config_async_stack_size_set(config.ptr(), 2 * layout.NATIVE_STACK_LIMIT)
-    config.max_wasm_stack = layout.NATIVE_STACK_LIMIT
+    wasmtime._ffi.wasmtime_config_async_stack_size_set(config.ptr(), 2 * WASM_STACK_SIZE)
+    config.max_wasm_stack = WASM_STACK_SIZE
     return wasmtime.Engine(config)
 
 

@@ -6,7 +6,7 @@ from forkhunt.model.abi import OUTBOX_CAPACITY
 from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.interface import STEP_FAILED
-from forkhunt.runtimes.pointers import call_function, load_int64, load_uint32, store_int64
+from forkhunt.runtimes.pointers import call_function, call_on_stack, load_int64, load_uint32, store_int64
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.callbacks import register_callback
 
@@ -25,7 +25,8 @@ def call_export(context: int, function_field: int) -> bool:
     call_function(load_int64(context + layout.SET_FUEL_ADDRESS), store, fuel, 0, 0, 0)
     call_address = load_int64(context + layout.CALL_ADDRESS)
     value = context + layout.CALL_VALUE
-    error = call_function(call_address, store, context + function_field, value, 1, context + layout.TRAP)
+    stack_top, function = load_int64(context + layout.STACK_TOP), context + function_field
+    error = call_on_stack(stack_top, call_address, store, function, value, 1, context + layout.TRAP)
     if error == 0 and load_int64(context + layout.TRAP) == 0:
         return True
     store_int64(context + layout.ERROR, error)

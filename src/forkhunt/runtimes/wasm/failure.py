@@ -14,6 +14,7 @@ from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import describe_error
 from forkhunt.runtimes.wasm.locations import SourceMap
 from forkhunt.runtimes.wasm.slot import Slot
+from forkhunt.runtimes.wasm.stack import WASM_STACK_SIZE
 from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 # wasmtime records 20 frames, and each has a line for every function that is inlined in it.
@@ -82,7 +83,7 @@ def _describe_cause(slot: Slot, trap_code: wasmtime.TrapCode | None, frames: lis
     if trap_code == wasmtime.TrapCode.STACK_OVERFLOW:
         # Another host could have smaller frames, and so another result.
         raise HostLimitError(
-            f"a WebAssembly build has frames that exceed the host's {layout.NATIVE_STACK_LIMIT} bytes of "
+            f"a WebAssembly build has frames that exceed the host's {WASM_STACK_SIZE} bytes of "
             f"stack before the portable limit, in {frames[0].name if frames else 'an unknown function'}; "
             "keep fewer operands live across its recursive calls"
         )

@@ -10,9 +10,9 @@ from typing import Final
 WASM_PAGE_SIZE: Final = 1 << 16
 MEMORY_LIMIT: Final = 1 << 28
 # Calls are charged estimated frame sizes, which are equal on every host, against STACK_LIMIT. The native
-# limit is a backstop, and must fit in MINIMUM_STACK_SIZE of files/host.py.
+# limit is a backstop for frames of over 128 times their estimate.
 STACK_LIMIT: Final = 2 << 20
-NATIVE_STACK_LIMIT: Final = 6 << 20
+NATIVE_STACK_LIMIT: Final = 128 * STACK_LIMIT
 GLOBAL_LIMIT: Final = 1024
 GLOBAL_SIZE: Final = 16
 LINE_SIZE: Final = 64
@@ -43,9 +43,9 @@ ERROR: Final = 192
 MAXIMUM_MEMORY_SIZE: Final = 200
 SCRATCH: Final = 208
 RESET_COUNT: Final = 216
-# The settings of the build. With probes, STEP_FUEL is above FUEL_SETTING.
+# The setting of the build. With probes, STEP_FUEL is above it.
 FUEL_SETTING: Final = 224
-INBOX_SIZE: Final = 232
+STACK_TOP: Final = 232
 GET_FUEL_ADDRESS: Final = 240
 TICKS_ADDRESS: Final = 248
 
@@ -67,6 +67,8 @@ RANDOM_WORD_COUNT: Final = 352
 GLOBALS: Final = 384
 
 LOG: Final = 1 << 15
+# A field of the slot that no step reads.
+INBOX_SIZE: Final = LOG - 8
 # The reference content of pages past the image. Host pages are 4 to 64 KiB.
 ZERO_PAGE: Final = 1 << 17
 _HOST_PAGE_LIMIT: Final = MEMORY_LIMIT // 4096

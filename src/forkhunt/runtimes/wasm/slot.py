@@ -13,6 +13,7 @@ from forkhunt.runtimes.wasm import layout, wasi
 from forkhunt.runtimes.wasm.callbacks import get_address, get_callback_address
 from forkhunt.runtimes.wasm.compiler import CompiledModule, describe_error
 from forkhunt.runtimes.wasm.mapping import LIBC, Image, protect_range
+from forkhunt.runtimes.wasm.stack import get_stack_top
 from forkhunt.runtimes.work_clock import TICKS_ADDRESS
 
 
@@ -49,6 +50,7 @@ class Slot:
             layout.MEMORY_BASE: self.memory_base,
             layout.SET_FUEL_ADDRESS: get_address(ffi.dll.wasmtime_context_set_fuel),
             layout.GET_FUEL_ADDRESS: get_address(ffi.dll.wasmtime_context_get_fuel),
+            layout.STACK_TOP: get_stack_top(),
             layout.TICKS_ADDRESS: TICKS_ADDRESS,
             layout.CALL_ADDRESS: get_address(ffi.dll.wasmtime_func_call_unchecked),
             layout.NEW_TRAP_ADDRESS: get_address(ffi.dll.wasmtime_trap_new_code),
