@@ -7,6 +7,7 @@ from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
 from forkhunt.runtimes.native.lost_heights import LostHeights
+from forkhunt.triage.detection.sink import collect_reports
 
 QUERY = 'query = { port = 7000, path = "/$height", skip = "pruned" }'
 QUERY_WITHOUT_SKIP = 'query = { port = 7000, path = "/$height" }'
@@ -39,14 +40,12 @@ def test_rewritten_height_diverges_in_a_stall(tmp_path):
     assert (result.ending, [divergence.height for divergence in result.divergences]) == ("stall", [1])
 
 
-@pytest.mark.parametrize("mode", ["first", "pruned", "absent", "hang"])
-def test_equal_or_missing_answer_is_not_reported(tmp_path, mode):
-    # Without `skip`, the error for an absent height can mean that it is pruned.
-    query = QUERY_WITHOUT_SKIP if mode == "absent" else QUERY
-    run = DescribedRun(tmp_path, f"rewrite {mode} $index", daemon=query)
+@pytest.mark.parametrize("mode", ["first", "pruned"])
+def test_equal_or_pruned_answer_is_not_reported(tmp_path, mode):
+    run = run_daemon(tmp_path, mode)
     assert (run.result.ending, run.result.divergences, run.result.failures) == ("finished", (), ())
     assert run.finalized_values == {0: [b"first", b"second"], 1: [b"first", b"second"]}
-    assert run.result.duration_ms < (8000 if mode in ("absent", "hang") else 2200)
+    assert run.result.duration_ms < 2200
 
 
 def test_rewritten_height_is_saved_and_explained(tmp_path, capsys):
@@ -85,9 +84,9 @@ def test_finding_from_before_the_check_of_lost_heights_still_replays():
     assert run_command(["replay", str(PROGRAMS.parent / "skipped-height.bundle")]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout does not show that a value is gone")
-def test_height_whose_request_hangs_is_reported(tmp_path):
-    assert run_daemon(tmp_path, "hang").result.failures
+def test_height_whose_request_hangs_is_a_lag(tmp_path):
+    result = run_daemon(tmp_path, "hang").result
+    assert (result.ending, result.finalized_heights, result.failures) == ("lag", {0: 0, 1: 2}, ())
 
 
 def test_slow_answer_is_no_lost_height(tmp_path):
@@ -116,7 +115,43 @@ def test_only_a_gap_is_suspected_without_skip(answers, expected_height):
     assert (probe and probe.height) == expected_height
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a correct daemon that prunes")
-def test_lost_first_height_is_reported_without_skip(tmp_path):
-    result = DescribedRun(tmp_path, "rewrite absent $index", daemon=QUERY_WITHOUT_SKIP).result
-    assert result.failures or result.contradictions or result.violations
+def test_lost_first_height_is_a_lag_without_skip(tmp_path):
+    # It can also be pruned, so it is no client failure.
+    run = DescribedRun(tmp_path, "rewrite absent $index", daemon=QUERY_WITHOUT_SKIP)
+    assert (run.result.ending, run.result.finalized_heights, run.result.failures) == ("lag", {0: 0, 1: 2}, ())
+    assert "forkhunt: query: height 1 was finalized, and has no answer now" in run.logs[0]
+
+
+def run_forgetful_daemon(directory, mode, rules=""):
+    """Build `a` has both heights at once, and then loses them as `mode` says. Build `b` is slow."""
+    return DescribedRun(directory, mode, rules, QUERY, PROGRAMS / "unanswered.c")
+
+
+@pytest.mark.parametrize(
+    ("mode", "rules", "expected_height"),
+    [("last", "", 1), ("closed", "", 0), ("restart", format_crash(), 0)],
+    ids=["last_height", "closed_port", "after_restart"],
+)
+def test_build_that_stops_answering_gets_a_blocking_report(tmp_path, mode, rules, expected_height):
+    run = run_forgetful_daemon(tmp_path, mode, rules)
+    assert (run.result.ending, run.result.finalized_heights) == ("lag", {0: expected_height, 1: 2})
+    reports = [item.report for item in collect_reports(run.simulator, run.scenario, run.result)]
+    assert any(report.is_blocking and "a" in report.named_clients for report in reports), reports
+
+
+def test_run_waits_for_a_restarted_node_that_recovers(tmp_path):
+    run = run_forgetful_daemon(tmp_path, "recovery", format_crash())
+    assert (run.result.ending, run.result.duration_ms >= 7000) == ("finished", True)
+    assert run.finalized_values[0] == [b"value"] * 4
+
+
+def test_value_after_a_slow_recovery_is_compared(tmp_path):
+    result = run_forgetful_daemon(tmp_path, "changed", format_crash()).result
+    assert result.divergences[0].height == 1
+
+
+def test_run_waits_for_an_answer_until_after_the_last_fault(tmp_path):
+    partition = '{ action = "partition", at = { time_ms = 1 }, nodes = [0], duration_ms = 20000 }'
+    assert run_forgetful_daemon(tmp_path, "late", format_crash()).result.ending == "lag"
+    rules = format_crash().replace("[{", f"[{partition}, {{")
+    assert run_forgetful_daemon(tmp_path, "late", rules).result.ending == "finished"

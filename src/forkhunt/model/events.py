@@ -20,7 +20,8 @@ LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT, QUERY_START_EVENT, QUERY
 REQUEST_EVENT, NOTE_EVENT, REQUESTS_END_EVENT = range(16, 19)
 REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX = "request.", "reply.", "error.", "check."
 # As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
-# QUERY_END_EVENT. It is not UTF-8, so no transaction equals it.
+# QUERY_END_EVENT, whose round is the first height without an answer, or 0 if unknown. A second such payload
+# makes it retry from there, with an event for each answer. It is not UTF-8, so no transaction equals it.
 FINAL_QUERY_INPUT: Final = b"\xfffinal query"
 # The round of a QUERY_START_EVENT has a hash of the query's field, and above it one of its results' field.
 FIELD_HASH_BITS: Final = 31

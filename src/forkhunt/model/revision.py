@@ -39,6 +39,8 @@ class Revision(IntEnum):
     GAP_ERRORS = 8
     # `gettimeofday` is a read of the clock, as `clock_gettime` is, and no system call.
     VDSO_TIME_OF_DAY = 8
+    # A run waits for the heights that got no answer in the final query.
+    UNANSWERED_HEIGHTS = 8
 
 
 CURRENT_REVISION = max(Revision)

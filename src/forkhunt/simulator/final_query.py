@@ -1,4 +1,4 @@
-"""Extends a run until each daemon's `query` has read all heights again: a daemon can rewrite one."""
+"""Extends a run until each daemon's `query` has read all heights again: a daemon can rewrite or lose one."""
 
 from collections.abc import Callable, Iterable
 from itertools import product
@@ -9,9 +9,18 @@ from forkhunt.model.events import FINAL_QUERY_INPUT, QUERY_END_EVENT, QUERY_STAR
 from forkhunt.runtimes.compilation import compile_entry
 from forkhunt.simulator.events import append_to_node, pack_header, store_record
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
-from forkhunt.simulator.memory import STATES_TYPE, KernelMemory, get_address
+from forkhunt.simulator.memory import STATES_TYPE, KernelMemory, Table, get_address
 from forkhunt.simulator.run import Run
-from forkhunt.simulator.state import INPUT, NONE, RUNNING, STOPPED, TIMED_OUT, KernelStates
+from forkhunt.simulator.state import (
+    DUPLICATE,
+    FINISHED,
+    INPUT,
+    NONE,
+    RUNNING,
+    STOPPED,
+    TIMED_OUT,
+    KernelStates,
+)
 from forkhunt.simulator.summary import judge_run
 
 # Two requests, each retried for 5 seconds. A node ends its query sooner unless a rule holds it.
@@ -26,11 +35,14 @@ def _submit_input(states: KernelStates, node_index: int, address: int, length: i
         append_to_node(state, INPUT, node_index, record_index)
 
 
+def _select_events(memory: KernelMemory, event: int, first_record: int = 0) -> Table:
+    records = memory.get_records()[first_record:]
+    return records[(records["kind"] == abi.EVENT) & (records["header"] >> 16 & 0xFFFF == event)]
+
+
 def _find_instances(memory: KernelMemory, event: int, first_record: int) -> set[tuple[int, int]]:
     """Return the node and crash count of each instance that has `event` from `first_record` on."""
-    records = memory.get_records()[first_record:]
-    records = records[(records["kind"] == abi.EVENT) & (records["header"] >> 16 & 0xFFFF == event)]
-    return set(records[["node", "state_code"]].tolist())
+    return set(_select_events(memory, event, first_record)[["node", "state_code"]].tolist())
 
 
 def _select_running(memory: KernelMemory, instances: set[tuple[int, int]]) -> set[tuple[int, int]]:
@@ -71,6 +83,45 @@ def exchange_inputs(
     return None
 
 
+def _find_unanswered_heights(run: Run) -> dict[tuple[int, int], int]:
+    """Return the running honest instances that lack a height of the scenario, each with the first one."""
+    memory, ends = run.memory, _select_events(run.memory, QUERY_END_EVENT)
+    heights = dict(zip(ends[["node", "state_code"]].tolist(), ends["round_number"].tolist(), strict=True))
+    return {
+        instance: heights[instance]
+        for instance in _select_running(memory, set(heights))
+        if 0 < heights[instance] <= run.scenario.heights and memory.nodes["is_honest"][instance[0]]
+    }
+
+
+def _get_retry_deadline(memory: KernelMemory) -> int:
+    """Return the kernel's stall timeout after the last fault and the last answer."""
+    rows = memory.rows[: memory["row_count"]]
+    rows = rows[rows["end_time"] != NONE]
+    quiet_time = (rows["end_time"] + rows["amount"] * (rows["action"] <= DUPLICATE)).max(initial=0)
+    progress_time = _select_events(memory, QUERY_END_EVENT)["time"].max(initial=0)
+    delay_ms = memory["latency_ms"] + memory["jitter_ms"] + memory["batch_ms"]
+    return int(max(quiet_time, progress_time) + STALL_TIMEOUT_MS + 10 * delay_ms)
+
+
+def _retry_unanswered_heights(run: Run, advance: Callable[[], int]) -> int | None:
+    """Wait for the heights without an answer. A node that still lacks one lags from that height on."""
+    memory, inputs = run.memory, [FINAL_QUERY_INPUT]
+    while heights := _find_unanswered_heights(run):
+        timeout_ms, event_count = _get_retry_deadline(memory) - memory["now"], memory["event_count"]
+        if inputs:
+            timeout_ms = max(timeout_ms, STALL_TIMEOUT_MS)
+        stop_reason = exchange_inputs(run, set(heights), inputs, QUERY_END_EVENT, timeout_ms, advance)
+        if stop_reason is not None:
+            return stop_reason
+        if memory["event_count"] == event_count:
+            break
+        inputs = []
+    for (node, _), height in heights.items():
+        memory.nodes["finalized_height"][node] = height - 1
+    return None
+
+
 def run_final_queries(run: Run, reason: int, advance: Callable[[], int]) -> int:
     """Continue `run`, which ended for `reason`, with calls of `advance`. Return the reason of its new end."""
     memory = run.memory
@@ -80,4 +131,6 @@ def run_final_queries(run: Run, reason: int, advance: Callable[[], int]) -> int:
         return reason
     timeout_ms = STALL_TIMEOUT_MS + _HEIGHT_TIMEOUT_MS * memory["highest_height"]
     stop_reason = exchange_inputs(run, pending, [FINAL_QUERY_INPUT], QUERY_END_EVENT, timeout_ms, advance)
+    if stop_reason is None and reason == FINISHED and not judge_run(run).divergences:
+        stop_reason = _retry_unanswered_heights(run, advance)
     return reason if stop_reason is None else stop_reason

@@ -76,6 +76,10 @@ class RpcClient:
         # Set by the final query: the highest height that had an answer before it.
         self._answered_height: int | None = None
         self._retry_end_ns = 0
+        # The first height that the final query skipped without an answer, and whether it has returned there.
+        self._unanswered_height: int | None = None
+        self._is_retrying = False
+        self._call_timeout_ns = _QUERY_TIMEOUT_NS
         self._lost_heights = LostHeights(launch.rpc.query is not None and launch.rpc.query.skip is not None)
         if launch.rpc.query is not None:
             self._query: Query = launch.rpc.query
@@ -109,11 +113,24 @@ class RpcClient:
 
     def start_final_query(self) -> None:
         """Ask once more for each answered height, and report those whose value has changed."""
-        if self._launch.rpc.query is not None:
+        if self._answered_height is not None:
+            self._retry_unanswered_heights()
+        elif self._launch.rpc.query is not None:
             self._cancel_query()
             self._answered_height, self._height, self._value = self._height - 1, 1, None
             self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
             self._deadlines[self._send_query] = 0
+
+    def _retry_unanswered_heights(self) -> None:
+        """Query from the first height without an answer, and skip none. The kernel decides for how long."""
+        assert self._unanswered_height is not None
+        self._log_error("query", f"height {self._unanswered_height} was finalized, and has no answer now")
+        self._height, self._value, self._answered_height = self._unanswered_height, None, None
+        self._is_retrying, self._deadlines[self._send_query] = True, 0
+
+    def _skip_unanswered_height(self) -> None:
+        self._unanswered_height = self._unanswered_height or self._height
+        self._skip_height()
 
     def _has_stopped_retrying(self) -> bool:
         """Test whether the final query has had no answer for so long that it skips the current height."""
@@ -121,13 +138,17 @@ class RpcClient:
 
     def _send_query(self) -> None:
         if self._call is not None and self._has_stopped_retrying():
-            self._skip_height()
+            self._skip_unanswered_height()
+        elif self._call is not None and self._is_retrying:
+            self._call_timeout_ns *= 2  # A slow answer is still one.
         self._cancel_query()
         # A node that skips the last height must report a later one, which the others then need too.
-        is_complete = self._height > self._launch.heights and self._query.skip is None
+        is_complete = self._height > self._launch.heights and (self._query.skip is None or self._is_retrying)
         if self._answered_height is not None and self._height > self._answered_height:
+            self._unanswered_height = self._unanswered_height or self._height
             if (probe := self._lost_heights.select_probe()) is None:
-                self._add_event(QUERY_END_EVENT)
+                is_reported = self._launch.revision >= Revision.UNANSWERED_HEIGHTS
+                self._add_event(QUERY_END_EVENT, self._unanswered_height if is_reported else 0)
                 is_complete = True
             else:
                 self._height = self._answered_height = probe.height
@@ -139,8 +160,8 @@ class RpcClient:
         self._has_applied = False
         self._call = self._send(self._get_request(), self._finish_query, height=b"%d" % self._height)
         if self._call is None and self._has_stopped_retrying():
-            self._skip_height()
-        delay_ns = _QUERY_TIMEOUT_NS if self._call else self._query.interval_ms * MILLISECOND_NS
+            self._skip_unanswered_height()
+        delay_ns = self._call_timeout_ns if self._call else self._query.interval_ms * MILLISECOND_NS
         self._deadlines[self._send_query] = self._get_time() + delay_ns
 
     def _advance_height(self, payload: bytes | None, results_type: int = UNTYPED) -> None:
@@ -151,6 +172,8 @@ class RpcClient:
                 self._reported[self._height] = key
                 self._outbox.add_record(abi.FINALIZE, types, payload)
         self._height, self._value = self._height + 1, None
+        if self._is_retrying:
+            self._add_event(QUERY_END_EVENT, self._height)
 
     def _finish_query(self, call: Call) -> None:
         if call is not self._call:
@@ -186,7 +209,7 @@ class RpcClient:
             if self._has_stopped_retrying():
                 if self._height in self._reported and revision >= Revision.LOST_HEIGHTS:
                     self._lost_heights.add_error(self._height)
-                self._skip_height()
+                self._skip_unanswered_height()
                 return 0
             return self._query.interval_ms * MILLISECOND_NS
         self._retry_end_ns = self._get_time() + _QUERY_TIMEOUT_NS
