@@ -9,7 +9,7 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi, segment
-from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Inject, Match, Scenario
+from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, Inject, Match, Pause, Scenario
 from forkhunt.protocols.bft import codec as bft
 from forkhunt.protocols.nerova.wire.codec import PRECOMMIT, PREVOTE, WireVote, encode_vote
 from forkhunt.protocols.tendermint.codec import TendermintCodec
@@ -284,9 +284,20 @@ def test_message_of_a_daemon_names_the_quorum_that_the_monitor_requires():
     assert violation.detail.endswith("power 20 of 30, where a quorum is 21")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a correct run with a late log")
 def test_precommit_long_before_its_quorum_is_reported():
     steps = SEGMENT, *EARLY_PRECOMMIT, *[IDLE_STEP] * 100, *log_prevotes(0, A, 2, 3)
+    assert list_violations(*steps, protocol="bft-daemon") == ["precommit_quorum"]
+
+
+def test_pause_can_delay_the_line_of_a_vote():
+    pause = Pause(nodes=(2, 3), duration_ms=1900)
+    steps = SEGMENT, *EARLY_PRECOMMIT, pause, *[IDLE_STEP] * 100, *log_prevotes(0, A, 2, 3)
+    assert list_violations(*steps, protocol="bft-daemon") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a correct run with a late log")
+def test_precommit_within_a_second_before_its_quorum_is_reported():
+    steps = SEGMENT, *EARLY_PRECOMMIT, *[IDLE_STEP] * 25, *log_prevotes(0, A, 2, 3)
     assert list_violations(*steps, protocol="bft-daemon") == ["precommit_quorum"]
 
 

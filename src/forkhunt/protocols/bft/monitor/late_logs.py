@@ -12,26 +12,48 @@ from forkhunt.protocols.bft.monitor.tallies import (
     receive_votes,
 )
 from forkhunt.runtimes.compilation import compile_function
-from forkhunt.simulator.state import NONE, KernelState
+from forkhunt.simulator.state import ISOLATE, NONE, PAUSE, KernelState
 
-# A vote that is sent this long before the end of a run, on the daemon's clock, is logged within the run.
+# A running daemon logs a vote at most this long after it has sent it, on its own clock.
 MAX_LOG_DELAY_MS: Final = 1000
 
 
 @compile_function
-def count_later_votes(state: KernelState, monitor: MonitorState) -> int:
-    """Give each node all logged votes of the others. Return the count of steps whose votes fit the tables."""
+def index_all_votes(state: KernelState, monitor: MonitorState) -> int:
+    """Index the logged votes. Return the count of steps whose votes fit the tables."""
     for step_index in range(state.logged_step_count):
-        step = state.steps[step_index]
-        index_records(state, monitor, step.record_end)
+        index_records(state, monitor, state.steps[step_index].record_end)
         if monitor.is_full:
             monitor.is_full = 0
+            return step_index
+    return int(state.logged_step_count)
+
+
+@compile_function
+def get_log_delay(state: KernelState) -> int:
+    """Return how long after its send a vote can be logged. Each rule that holds timers can add to that."""
+    delay_ms = MAX_LOG_DELAY_MS // state.time_scale + state.batch_ms
+    for index in range(state.row_count):
+        row = state.rows[index]
+        if row.end_time != NONE and (row.action == PAUSE or row.action == ISOLATE):
+            delay_ms += row.duration_ms
+    return int(delay_ms)
+
+
+@compile_function
+def count_later_votes(
+    state: KernelState, monitor: MonitorState, first_step: int, step_count: int, end_time: int
+) -> int:
+    """Give each node the others' votes from `first_step` up to `end_time`. Return the next step's index."""
+    for step_index in range(first_step, step_count):
+        step = state.steps[step_index]
+        if step.time > end_time:
             return step_index
         for record_index in range(step.first_record, step.record_end):
             for receiver in range(monitor.node_count):
                 if receiver != state.nodes[step.node].identity:
                     receive_votes(monitor, receiver, record_index)
-    return int(state.logged_step_count)
+    return step_count
 
 
 @compile_function

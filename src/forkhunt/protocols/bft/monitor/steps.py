@@ -4,7 +4,13 @@ import numba
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.protocols.bft.monitor.late_logs import MAX_LOG_DELAY_MS, count_later_votes, count_lost_votes
+from forkhunt.protocols.bft.monitor.late_logs import (
+    MAX_LOG_DELAY_MS,
+    count_later_votes,
+    count_lost_votes,
+    get_log_delay,
+    index_all_votes,
+)
 from forkhunt.protocols.bft.monitor.rules import cast_vote, check_finalization, check_votes, get_view
 from forkhunt.protocols.bft.monitor.state import FORGED, MONITOR_STATE, MonitorState, MonitorStates
 from forkhunt.protocols.bft.monitor.tallies import (
@@ -183,10 +189,10 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
     monitor.nil_value = hash_memory(nil_address, monitor.value_size)
     first_input, step_count = 0, int(state.logged_step_count)
     # From this time on, a log that the end of the run cuts can lack a vote that was sent.
-    late_time = state.now + 1
+    late_time, later_step, log_delay_ms = state.now + 1, 0, get_log_delay(state)
     if monitor.has_late_logs:
         step_count, late_time = (
-            count_later_votes(state, monitor),
+            index_all_votes(state, monitor),
             state.now - MAX_LOG_DELAY_MS // state.time_scale,
         )
         count_lost_votes(state, monitor, step_count, late_time)
@@ -196,6 +202,8 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
         index_records(state, monitor, step.record_end)
         if monitor.is_full:
             break
+        if monitor.has_late_logs:
+            later_step = count_later_votes(state, monitor, later_step, step_count, step.time + log_delay_ms)
         if not monitor.vote_size:
             for record_index in range(step.first_record, step.record_end):
                 for receiver in range(monitor.node_count):
