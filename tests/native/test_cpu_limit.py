@@ -1,12 +1,16 @@
 """A step near the limit of CPU time neither makes a finding nor prevents its replay."""
 
 import itertools
+from functools import partial
 
 import pytest
-from described_programs import DescribedRun
+from described_programs import LOG_PATTERN, DescribedRun
+from msgspec import structs
 
 from forkhunt.cli.main import run_command
 from forkhunt.engine.local import LocalEngine
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
+from forkhunt.runtimes.interface import HostLimitError
 from forkhunt.runtimes.native import process, sandbox
 from forkhunt.triage.replay.reproduction import create_reproduction
 
@@ -29,8 +33,26 @@ def confirm_run(run):
     return LocalEngine(run.simulator).confirm(reproduction, 2).reproduced_count
 
 
-def run_daemon(directory, call_count):
-    return DescribedRun(directory, f"finalize_and_call {call_count}")
+def run_daemon(directory, call_count, keys="limits.step_seconds = 5"):
+    return DescribedRun(directory, f"finalize_and_call {call_count}", daemon=f"{LOG_PATTERN}\n{keys}")
+
+
+def test_slow_host_gives_no_busy_loop_by_default(tmp_path, slow_down_host):
+    run = run_daemon(tmp_path, 20 * process._CHECK_INTERVAL, "")
+    slow_down_host(1)
+    result = run.simulator.run(run.scenario)
+    assert (result.failures, result.depends_on_host, result.divergences) == ((), True, run.result.divergences)
+    assert confirm_run(run) == 2
+
+
+def test_slow_step_without_a_divergence_is_an_error_until_the_margin_applies(tmp_path, slow_down_host):
+    run = run_daemon(tmp_path, 20 * process._CHECK_INTERVAL, "")
+    run_uniformly = partial(run.simulator.run, structs.replace(run.scenario, clients=("b", "b")))
+    expected_digest = run_uniformly().trace_digest
+    slow_down_host(1)
+    with pytest.raises(HostLimitError, match=r"of this host's CPU time; raise it, or set daemon\.limits"):
+        run_uniformly()
+    assert CPU_LIMIT.run_with_margin(run_uniformly, lambda _: True).trace_digest == expected_digest
 
 
 def test_finding_replays_on_a_slower_host(tmp_path, slow_down_host):

@@ -125,7 +125,7 @@ def test_comparison_of_a_large_mapping_is_no_busy_loop(start_probe, monkeypatch)
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a busy loop is measured in the host's CPU time"
+    strict=True, raises=AssertionError, reason="a plug-in's daemon interface has a limit of CPU time"
 )
 def test_result_is_independent_of_the_speed_of_the_host(start_probe, monkeypatch):
     read_cpu_time = sandbox.Sandbox._read_cpu_time

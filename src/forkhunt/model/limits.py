@@ -20,11 +20,12 @@ class Limits(Record):
     """`step_seconds` limits the CPU time of a step, and in proportion its calls.
 
     `startup_seconds` does so during start-up, if it is higher. Only with `memory_mib` is it the daemon's
-    failure to need more memory: the default is the simulator's limit.
+    failure to need more memory, and only with `step_seconds` to need more CPU time: the defaults are the
+    simulator's limits.
     """
 
     memory_mib: Annotated[int, Meta(ge=16, le=1 << 20)] | None = None
-    step_seconds: StepSeconds = DEFAULT_STEP_SECONDS
+    step_seconds: StepSeconds | None = None
     startup_seconds: StepSeconds = DEFAULT_STEP_SECONDS
 
     def get_memory_size(self) -> int:
@@ -33,4 +34,5 @@ class Limits(Record):
 
     def get_step_seconds(self, *, is_starting: bool) -> int:
         """Return the limit of one step."""
-        return max(self.startup_seconds, self.step_seconds) if is_starting else self.step_seconds
+        step_seconds = self.step_seconds or DEFAULT_STEP_SECONDS
+        return max(self.startup_seconds, step_seconds) if is_starting else step_seconds

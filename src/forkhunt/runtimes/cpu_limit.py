@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Final, TypeVar
 
+from forkhunt.runtimes.interface import HostLimitError
+
 # A finding replays on hosts whose speeds differ by up to this factor.
 MARGIN_FACTOR: Final = 10
 
@@ -17,9 +19,14 @@ class CpuLimit:
 
     def run_with_margin(self, run: Callable[[], Result], accepts_timeout: Callable[[Result], bool]) -> Result:
         """Return the result of `run`. After a timeout that is not accepted, use a higher limit."""
-        timeout_count, result = self.timeout_count, run()
-        if self.timeout_count == timeout_count or accepts_timeout(result):
-            return result
+        timeout_count = self.timeout_count
+        try:
+            result = run()
+            if self.timeout_count == timeout_count or accepts_timeout(result):
+                return result
+        except HostLimitError:
+            if self.timeout_count == timeout_count:
+                raise
         self.factor = MARGIN_FACTOR
         try:
             return run()

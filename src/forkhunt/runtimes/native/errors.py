@@ -27,6 +27,10 @@ class StepLimitError(LimitError):
     """The limit is that of a step's calls or CPU time."""
 
 
+class CpuTimeError(StepLimitError):
+    """The limit is that of a step's CPU time, which a faster host may not reach."""
+
+
 class DeniedCallError(Exception):
     """The current system call is unsupported with these arguments, which the message names."""
 

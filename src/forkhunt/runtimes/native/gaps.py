@@ -11,6 +11,7 @@ from forkhunt.model.limits import MAX_TESTED_SKEW_MS, Limits
 from forkhunt.runtimes.interface import ClockSkewError, HostLimitError, StepError
 from forkhunt.runtimes.native.errors import (
     ClientError,
+    CpuTimeError,
     LimitError,
     MemoryLimitError,
     StepLimitError,
@@ -45,6 +46,11 @@ def attribute_limit(
         )
     if is_starting and is_new_node:
         return HostLimitError(f"start-up exceeded {limit}; raise it")
+    if isinstance(error, CpuTimeError) and limits.step_seconds is None:
+        return HostLimitError(
+            f"a step exceeded {limit} of this host's CPU time; raise it, or set daemon.limits.step_seconds "
+            "to make such a step a `busy loop` of the daemon"
+        )
     return ClientError(f"{error}\nlimit: {limit}")
 
 

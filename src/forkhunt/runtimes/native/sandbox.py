@@ -26,10 +26,10 @@ from forkhunt.runtimes.native.confinement import (
 )
 from forkhunt.runtimes.native.errors import (
     ClientError,
+    CpuTimeError,
     LimitError,
     MemoryLimitError,
     SandboxError,
-    StepLimitError,
     SystemCallError,
 )
 from forkhunt.runtimes.native.listener import Listener
@@ -166,7 +166,7 @@ class Sandbox:
         elif self._read_cpu_time() > self._cpu_deadline:
             CPU_LIMIT.timeout_count += 1
             charge_work(STEP_CPU_SECONDS * self.limit_factor * WORK_PER_SECOND)
-            raise StepLimitError(BUSY_LOOP_MESSAGE)
+            raise CpuTimeError(BUSY_LOOP_MESSAGE)
 
     @contextlib.contextmanager
     def exclude_cpu_time(self) -> Iterator[None]:
