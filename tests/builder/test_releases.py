@@ -57,7 +57,13 @@ def test_patch_of_one_release_leaves_the_other_unchanged(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("protocol", "releases"), [("etcd", ["3.5.13", "3.6.18"]), ("hashicorp-raft", []), ("nats", [])]
+    ("protocol", "releases"),
+    [
+        ("etcd", ["3.5.13", "3.6.18"]),
+        ("hashicorp-raft", []),
+        ("nats", []),
+        ("zookeeper", ["3.5.10", "3.9.4"]),
+    ],
 )
 def test_releases_keep_their_values_in_a_power_loss_of_all_nodes(tmp_path, protocol, releases):
     campaign_path = build_clients(
