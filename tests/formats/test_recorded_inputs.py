@@ -2,6 +2,8 @@
 
 import dataclasses
 import json
+import shutil
+import zipfile
 import zlib
 from pathlib import Path
 from random import Random
@@ -13,6 +15,7 @@ from msgspec import structs
 from forkhunt.cli.main import run_command
 from forkhunt.cluster.tasks import MAX_SUBMISSION_SIZE, Analyzed
 from forkhunt.engine.local import LocalEngine, create_engine
+from forkhunt.files import recordings
 from forkhunt.files.bundle import read_bundle, write_bundle
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
@@ -234,7 +237,8 @@ def replace_first_call(**changes):
 @pytest.mark.parametrize(
     ("edit_inputs", "message"),
     [
-        (lambda data: b"\2" + data[1:], "version 2; expected 1"),
+        (lambda data: b"\3" + data[1:], "version 3; expected 1 or 2"),
+        (lambda data: b"\2" + data[1:], "reference to the parts"),
         (lambda data: data[:-5], "truncated"),
         (lambda data: data[:1] + b"text", "corrupt"),
         (lambda data: data[:1] + zlib.compress(msgspec.msgpack.encode([])), "corrupt"),
@@ -254,13 +258,14 @@ def test_invalid_inputs_are_refused(run_json, tmp_path, edit_inputs, message):
     assert message in run_json("replay", tmp_path / "a.bundle", "--minimized", exit_codes=(2,))["error"]
 
 
-def test_inputs_beyond_a_size_limit_are_neither_written_nor_read(monkeypatch):
+def test_inputs_beyond_a_size_limit_are_written_in_parts_and_never_inflated(monkeypatch):
     encoded = read_bundle(FORK_BUNDLE).original.inputs
     inputs = decode_inputs(encoded)
     for name in ("MAX_ENCODED_SIZE", "MAX_DECODED_SIZE"):
         monkeypatch.undo()
         monkeypatch.setattr(input_format, name, 100)
-        assert encode_inputs(inputs) == b""
+        reference = encode_inputs(inputs)
+        assert (len(recordings.find_part_digests(reference)), decode_inputs(reference)) == (1, inputs)
     with pytest.raises(InputError, match="exceed 100 bytes"):
         decode_inputs(encoded)
 
@@ -287,10 +292,38 @@ def test_two_forms_at_the_size_limit_fit_a_work_result():
     assert len(msgspec.json.encode(Analyzed(analysis))) < MAX_SUBMISSION_SIZE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recording must fit one log record")
-def test_inputs_beyond_32_mib_are_recorded():
-    inputs = structs.replace(create_large_inputs(0), genesis=Random(0).randbytes(33 << 20))
-    assert len(encode_inputs(inputs)) > 0
+@pytest.fixture
+def oversized_bundle(tmp_path, monkeypatch):
+    """Return a bundle whose recording has three parts, none of which the cache still has."""
+    monkeypatch.setattr(recordings, "PART_SIZE", 16 << 20)
+    monkeypatch.setattr(recordings, "get_part_path", lambda digest: tmp_path / "parts" / digest)
+    inputs = structs.replace(create_large_inputs(0), signature_checks={Random(0).randbytes(33 << 20): []})
+    bundle, encoded = read_bundle(FORK_BUNDLE), encode_inputs(inputs)
+    assert (len(encoded) < 1000, decode_inputs(encoded) == inputs) == (True, True)
+    original = structs.replace(bundle.original, inputs=encoded)
+    write_bundle(tmp_path / "a.bundle", dataclasses.replace(bundle, original=original, minimized=original))
+    shutil.rmtree(tmp_path / "parts")
+    with pytest.raises(InputError, match="is missing or damaged"):
+        decode_inputs(encoded)
+    return tmp_path / "a.bundle"
+
+
+def test_inputs_beyond_32_mib_are_recorded(run_json, monkeypatch, oversized_bundle):
+    monkeypatch.setattr(Nerova, "version", 2)
+    monkeypatch.setattr(Nerova, "create_adversary", create_silent_adversary)
+    assert run_json("replay", oversized_bundle)["reproduced_count"] == 1
+
+
+@pytest.mark.parametrize(("content", "message"), [(None, "is missing"), (b"other", "does not match")])
+def test_bundle_with_a_bad_part_is_refused(tmp_path, oversized_bundle, content, message):
+    with zipfile.ZipFile(oversized_bundle) as source, zipfile.ZipFile(tmp_path / "b.bundle", "w") as target:
+        for name in source.namelist():
+            if not name.startswith("recordings/"):
+                target.writestr(name, source.read(name))
+            elif content is not None:
+                target.writestr(name, content)
+    with pytest.raises(InputError, match=message):
+        read_bundle(tmp_path / "b.bundle")
 
 
 def test_fault_limit_beyond_64_bits_is_recorded(monkeypatch):

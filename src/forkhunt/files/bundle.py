@@ -1,6 +1,7 @@
 """Bundles: one zip file with a finding or a report, and the builds that replay it.
 
-`manifest.json` holds everything except the builds, which are the members `builds/DIGEST`.
+`manifest.json` holds everything except the builds, which are the members `builds/DIGEST`, and the parts
+of large recordings, `recordings/DIGEST`.
 """
 
 import hashlib
@@ -15,6 +16,7 @@ from typing import IO, Annotated, Final
 
 import msgspec
 
+from forkhunt.files import recordings
 from forkhunt.files.atomic_file import commit_file, create_temporary_file
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.migrations import decode_stored
@@ -58,6 +60,19 @@ class Bundle:
     def __post_init__(self) -> None:
         if (self.original is None) == (self.report is None):
             raise ValueError("a bundle has exactly one of original and report")
+
+    def list_recording_parts(self) -> list[str]:
+        """Return the digests of the parts to which the recorded inputs refer."""
+        inputs = [form.inputs for form in (self.original, self.minimized) if form is not None]
+        inputs += (self.report.inputs, self.report.minimized_inputs) if self.report else ()
+        references = (item for item in inputs if item.startswith(recordings.REFERENCE_PREFIX))
+        return sorted(
+            {
+                digest
+                for item in references
+                for digest in recordings.find_part_digests(item)[: recordings.MAX_PART_COUNT]
+            }
+        )
 
 
 class _BuildEntry(Record):
@@ -104,6 +119,9 @@ def write_bundle(path: Path, bundle: Bundle) -> None:
                 with build.path.open("rb") as file, _create_member(archive, f"builds/{digest}") as member:
                     if _copy_with_digest(file, member) != digest:
                         raise InputError(f"build {build.path} has changed since it was loaded")
+            for digest in bundle.list_recording_parts():
+                with _create_member(archive, f"recordings/{digest}") as member:
+                    member.write(recordings.require_part(digest))
         commit_file(temporary_path, path)
 
 
@@ -133,7 +151,10 @@ def read_bundle(path: Path) -> Bundle:
 
 
 def read_manifest(path: Path, build_directory: Path) -> Bundle:
-    """Return the bundle at `path`, with build paths in `build_directory` that `extract_builds` creates."""
+    """Return the bundle at `path`, with build paths in `build_directory` that `extract_builds` creates.
+
+    The parts of its recordings are extracted into the cache.
+    """
     with _open_archive(path) as archive:
         with _open_member(archive, _MANIFEST_NAME, MAX_MANIFEST_SIZE) as member:
             manifest = _decode_manifest(member.read(MAX_MANIFEST_SIZE + 1))
@@ -149,6 +170,11 @@ def read_manifest(path: Path, build_directory: Path) -> Bundle:
                 raise InputError(
                     f"build {name!r} is not a {build.runtime} build: it starts with {magic_number!r}"
                 )
+        for digest in bundle.list_recording_parts():
+            max_size = len(recordings.PART_PREFIX) + recordings.PART_SIZE
+            with _open_member(archive, f"recordings/{digest}", max_size) as member:
+                if recordings.write_part(member.read(max_size)) != digest:
+                    raise zipfile.BadZipFile(f"recording {digest} does not match its digest")
     return bundle
 
 

@@ -4,13 +4,14 @@ import asyncio
 import secrets
 import shutil
 import time
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Final, Literal, TypeVar
 
 import msgspec
+import zstandard
 
 from forkhunt.cluster import records
 from forkhunt.cluster.admin.client import ClusterClient
@@ -26,6 +27,7 @@ from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_storage, create_session
 from forkhunt.files.atomic_file import PRIVATE_MODE, commit_file, name_full_disk, sync_path, write_atomically
+from forkhunt.files.recordings import find_part_digests
 from forkhunt.model.errors import InputError, UnavailableError
 
 T = TypeVar("T")
@@ -101,6 +103,20 @@ def restore_backup(backup: Path, directory: Path) -> str:
     return record.id
 
 
+def _find_references(entries: Iterable[Entry]) -> set[str]:
+    """Return the digests of the builds, and of the parts of recordings, that `entries` name."""
+    digests: set[str] = set()
+    for entry in entries:
+        digests |= find_build_references([entry])
+        # Only the search of a damaged entry can fail, and its recordings cannot be read in any case.
+        with suppress(zstandard.ZstdError):
+            is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
+            digests.update(
+                find_part_digests(zstandard.decompress(entry.data) if is_compressed else entry.data)
+            )
+    return digests
+
+
 def _verify_data(directory: Path, manifest: Manifest) -> None:
     """Raise `CorruptDatabaseError` unless a node that starts on `directory` finds all of `manifest`."""
     referenced: set[str] = set()
@@ -108,7 +124,7 @@ def _verify_data(directory: Path, manifest: Manifest) -> None:
         log.verify_structure()
         try:
             for stream in log.lengths:
-                referenced |= find_build_references(log.read_intact_entries(stream, 0))
+                referenced |= _find_references(log.read_intact_entries(stream, 0))
         except UnavailableError as error:  # A record of a later release.
             raise InputError(str(error)) from None
         if log.damaged or log.lengths != manifest.get_stored_lengths():
@@ -177,7 +193,7 @@ async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths, appl
     while not covers_lengths(log.lengths, lengths):
         entries = await _call_any_node(nodes, read_page)
         log.append_entries(entries)
-        digests |= find_build_references(entries)
+        digests |= _find_references(entries)
     return digests
 
 

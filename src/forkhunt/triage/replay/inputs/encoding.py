@@ -1,6 +1,7 @@
 """The encoding of `Reproduction.inputs`: everything that a plug-in contributed to one run.
 
-It is one version byte, then `RunInputs` as MessagePack, compressed with zlib.
+It is one version byte, then `RunInputs` as MessagePack, compressed with zlib. A larger one is a reference to
+that MessagePack (files/recordings.py).
 """
 
 import hashlib
@@ -10,14 +11,15 @@ from typing import Annotated, Final
 import msgspec
 from msgspec import Meta, Struct
 
+from forkhunt.files.recordings import REFERENCE_PREFIX, load_recording, store_recording
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.revision import Revision
 from forkhunt.model.scenario import MAX_INSTANCES
 
 INPUTS_VERSION: Final = 1
-# Of a recording and its scenario together. A work result and a bundle's manifest each have to hold two such
-# pairs, in base64.
+# Of a recording without parts and its scenario together. A work result and a bundle's manifest each have
+# to hold two such pairs, in base64.
 MAX_ENCODED_SIZE: Final = 32 << 20
 MAX_DECODED_SIZE: Final = 1 << 28
 
@@ -90,23 +92,30 @@ def compute_digest(*values: object) -> bytes:
 
 
 def encode_inputs(inputs: RunInputs, scenario_size: int = 0) -> bytes:
-    """Return the encoding of `inputs`, or b"" (not recorded) if with its scenario it exceeds a size limit."""
+    """Return the encoding of `inputs`. If with its scenario it exceeds a size limit, return a reference."""
     content = msgspec.msgpack.encode(inputs)
-    if len(content) > MAX_DECODED_SIZE:
-        return b""
-    encoded = bytes([INPUTS_VERSION]) + zlib.compress(content)
-    return encoded if scenario_size + len(encoded) <= MAX_ENCODED_SIZE else b""
+    if len(content) <= MAX_DECODED_SIZE:
+        encoded = bytes([INPUTS_VERSION]) + zlib.compress(content)
+        if scenario_size + len(encoded) <= MAX_ENCODED_SIZE:
+            return encoded
+    return store_recording(content)
+
+
+def _read_content(encoded: bytes) -> bytes:
+    if encoded[0] == REFERENCE_PREFIX[0]:
+        return load_recording(encoded)
+    if encoded[0] != INPUTS_VERSION:
+        raise InputError(f"the recorded inputs have version {encoded[0]}; expected 1 or 2")
+    decompressor = zlib.decompressobj()
+    content = decompressor.decompress(encoded[1:], MAX_DECODED_SIZE + 1)
+    if len(content) > MAX_DECODED_SIZE or not decompressor.eof:
+        raise InputError(f"the recorded inputs are truncated, or exceed {MAX_DECODED_SIZE} bytes")
+    return content
 
 
 def decode_inputs(encoded: bytes) -> RunInputs:
     """Invert `encode_inputs` for a non-empty `encoded`. Invalid data raises InputError."""
-    if encoded[0] != INPUTS_VERSION:
-        raise InputError(f"the recorded inputs have version {encoded[0]}; expected {INPUTS_VERSION}")
-    decompressor = zlib.decompressobj()
     try:
-        content = decompressor.decompress(encoded[1:], MAX_DECODED_SIZE + 1)
-        if len(content) > MAX_DECODED_SIZE or not decompressor.eof:
-            raise InputError(f"the recorded inputs are truncated, or exceed {MAX_DECODED_SIZE} bytes")
-        return msgspec.msgpack.decode(content, type=RunInputs)
+        return msgspec.msgpack.decode(_read_content(encoded), type=RunInputs)
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"the recorded inputs are corrupt: {error}") from None
