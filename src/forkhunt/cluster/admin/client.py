@@ -117,6 +117,10 @@ class ClusterClient:
         """Write a stored build to `path`."""
         path.write_bytes(self._send_hedged("GET", f"/v1/builds/{digest}", None, TRANSFER_TIMING))
 
+    def download_recording_part(self, digest: str) -> bytes:
+        """Return a part of a large recording."""
+        return self._send_hedged("GET", f"/v1/recordings/{digest}", None, TRANSFER_TIMING)
+
     def start_campaign(self, spec: api.CampaignSpec, builds: Mapping[str, Build]) -> api.CampaignStatus:
         """Upload those of `builds` that are not saved, and start the campaign, unless it exists."""
         for build in builds.values():

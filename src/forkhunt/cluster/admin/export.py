@@ -9,6 +9,7 @@ from typing import Any
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.api import BuildSet
 from forkhunt.files.bundle import Bundle, write_bundle
+from forkhunt.files.recordings import write_part
 from forkhunt.model.build import Build
 
 
@@ -31,6 +32,8 @@ class Exporter:
             finding = self._client.get_finding(item_id, campaign, occurrence)
             forms = {"original": finding.original, "minimized": finding.minimized}
             bundle = self._create_bundle(finding.build_set, cause=finding.cause, finding_id=item_id, **forms)
+        for digest in bundle.list_recording_parts():
+            write_part(self._client.download_recording_part(digest))
         write_bundle(path, bundle)
 
     def download_builds(self, build_set: BuildSet) -> dict[str, Build]:

@@ -9,6 +9,8 @@ from functools import partial
 from http import HTTPStatus
 from typing import Any, Final, TypeVar
 
+import msgspec
+
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.cluster.tasks import (
@@ -39,6 +41,7 @@ from forkhunt.cluster.transport.peers import (
     discard_outcome,
 )
 from forkhunt.cluster.worker.pool import FeedVersion
+from forkhunt.cluster.worker.recordings import download_parts, upload_parts
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
@@ -146,12 +149,18 @@ class CoordinatorLink:
 
     async def submit_result(self, submission: Submission) -> Lengths:
         """Return a prefix of the log that holds `submission`, however long saving it takes."""
+        await upload_parts(msgspec.msgpack.encode(submission.outcome), self._transfer)
         return await self._post(self._index, "/v1/work/results", submission, Lengths)
 
     async def fetch_payloads(self, task: Task) -> list[bytes]:
         """Return the encoded inputs of `task`, or raise `ObsoleteTaskError`."""
         requests = (PayloadRequest(task.build_set, task.id, position) for position in get_inputs(task))
-        return [await self._read_input("/v1/work/payloads", item, bytes) for item in requests]
+        payloads = [await self._read_input("/v1/work/payloads", item, bytes) for item in requests]
+        await download_parts(payloads, self._transfer)
+        return payloads
+
+    async def _transfer(self, call: Callable[[Peer], Awaitable[None]]) -> None:
+        await self._call(self._read_index, call, DOWNLOAD_HEDGE_DELAY_S)
 
     async def _read_input(
         self, path: str, body: object, reply_type: type[T], hedge_delay_s: float | None = None

@@ -11,6 +11,7 @@ from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import Call, Route
 from forkhunt.files.recordings import PART_PREFIX
+from forkhunt.model.campaign import MAX_BUILD_SIZE
 
 
 def _is_part(path: Path) -> bool:
@@ -33,4 +34,7 @@ def create_recording_routes(builds: BuildCache) -> list[Route]:
         return {"digest": digest}
 
     path = f"/v1/recordings/{DIGEST_ROUTE}"
-    return [Route("GET", path, READERS + WORKERS, get_part), Route("PUT", path, WORKERS, put_part)]
+    return [
+        Route("GET", path, READERS + WORKERS, get_part),
+        Route("PUT", path, WORKERS, put_part, MAX_BUILD_SIZE),
+    ]

@@ -20,6 +20,7 @@ from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_
 from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
 from forkhunt.cluster.coordinator.http.progress import add_progress
+from forkhunt.cluster.coordinator.http.recordings import create_recording_routes
 from forkhunt.cluster.coordinator.http.shedding import QueryShedder
 from forkhunt.cluster.coordinator.http.token_check import TokenChecker
 from forkhunt.cluster.coordinator.replication import checkpoint
@@ -170,6 +171,7 @@ class Coordinator:
             Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
             Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
             Route("PUT", f"/v1/work/builds/{DIGEST_ROUTE}", WORKERS, self._put_lost_build, MAX_BUILD_SIZE),
+            *create_recording_routes(self._builds),
         ]
         shedder = QueryShedder(self.log)
 
