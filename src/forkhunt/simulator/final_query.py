@@ -37,7 +37,8 @@ def _submit_input(states: KernelStates, node_index: int, address: int, length: i
 
 def _select_events(memory: KernelMemory, event: int, first_record: int = 0) -> Table:
     records = memory.get_records()[first_record:]
-    return records[(records["kind"] == abi.EVENT) & (records["header"] >> 16 & 0xFFFF == event)]
+    events: Table = records[(records["kind"] == abi.EVENT) & (records["header"] >> 16 & 0xFFFF == event)]
+    return events
 
 
 def _find_instances(memory: KernelMemory, event: int, first_record: int) -> set[tuple[int, int]]:
