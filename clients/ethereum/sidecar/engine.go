@@ -59,6 +59,8 @@ func (engine *engine) callMethod(method string, parameters []any) any {
 		return "0x1"
 	case "eth_syncing":
 		return false
+	case "engine_getClientVersionV1":
+		return []any{object{"code": "XX", "name": "sidecar", "version": "1", "commit": formatZeros(4)}}
 	case "engine_exchangeCapabilities":
 		return parameters[0]
 	case "engine_newPayloadV4":

@@ -35,10 +35,13 @@ func (node *observer) fetchData(path string, data any) error {
 	return json.NewDecoder(response.Body).Decode(&struct{ Data any }{data})
 }
 
-func (node *observer) fetchHeader(root string) (blockHeader, error) {
-	var data struct{ Header struct{ Message blockHeader } }
-	err := node.fetchData("/eth/v1/beacon/headers/"+root, &data)
-	return data.Header.Message, err
+func (node *observer) fetchHeader(blockID string) (header blockHeader, root string, err error) {
+	var data struct {
+		Root   string
+		Header struct{ Message blockHeader }
+	}
+	err = node.fetchData("/eth/v1/beacon/headers/"+blockID, &data)
+	return data.Header.Message, data.Root, err
 }
 
 // waitForSlot sleeps until percent of the next slot that has not reached that point, and returns that slot.
@@ -63,7 +66,7 @@ func (node *observer) fetchCheckpoints(lastEpoch int) ([]string, error) {
 	}
 	values, root := make([]string, data.Finalized.Epoch-lastEpoch), data.Finalized.Root
 	for epoch := data.Finalized.Epoch; epoch > lastEpoch; {
-		header, err := node.fetchHeader(root)
+		header, _, err := node.fetchHeader(root)
 		if err != nil {
 			return nil, err
 		}
@@ -87,6 +90,18 @@ func (node *observer) logCheckpoints() {
 		for _, value := range values {
 			lastEpoch++
 			fmt.Printf("observer: finalized epoch %d as %s\n", lastEpoch, value)
+		}
+	}
+}
+
+// logHeads logs each new head by both of the roots with which a client can name a block that it rejects.
+func (node *observer) logHeads() {
+	for lastRoot := ""; ; {
+		node.waitForSlot(25)
+		if header, root, err := node.fetchHeader("head"); err == nil && root != lastRoot {
+			fmt.Printf("observer: the head at slot %d has the block root %s\n", header.Slot, root)
+			fmt.Printf("observer: the head at slot %d has the state root %s\n", header.Slot, header.StateRoot)
+			lastRoot = root
 		}
 	}
 }

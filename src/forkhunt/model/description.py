@@ -46,7 +46,7 @@ class LogPatterns(Record):
     """Regular expressions for lines of standard output and error. Each of `votes` is one kind of vote.
 
     `prevote` and `precommit` are Tendermint's votes, and `leader` is a node that won a round's election.
-    `applied` sends the query at once.
+    `applied` sends the query at once. `accepted` and `rejected` say that a block is valid, or invalid.
     """
 
     finalized: str | None = None
@@ -56,6 +56,8 @@ class LogPatterns(Record):
     precommit: str | None = None
     leader: str | None = None
     applied: str | None = None
+    accepted: str | None = None
+    rejected: str | None = None
     events: dict[Annotated[str, Meta(pattern=r"^[a-z0-9_]{1,40}$")], str] = {}
 
     def get_event_patterns(self) -> dict[str, str]:
@@ -249,6 +251,8 @@ def validate_description(description: Description, path: KeyPath) -> None:
         "precommit": {"value", *_POSITION_GROUPS},
         "leader": {"round"},
         "applied": set(),
+        "accepted": {"value"},
+        "rejected": {"value"},
     }
     for name, groups in required_groups.items():
         validate_pattern(getattr(log, name), groups, set(), (*path, "log", name))

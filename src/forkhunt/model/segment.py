@@ -14,6 +14,8 @@ SEGMENT_TYPE: Final = 1
 VOTE_TYPES: Final = tuple(range(2, 10))
 # Logged votes and elections to which the protocol's safety rules apply.
 PREVOTE_TYPE, PRECOMMIT_TYPE, LEADER_TYPE = range(10, 13)
+# A block that a node logged as valid, or as invalid. The body is its id, as in a vote, and the matched text.
+ACCEPTED_TYPE, REJECTED_TYPE = 13, 14
 # The destination of votes. No node has this index, so the kernel only records them.
 NO_RECEIVER: Final = 0xFFFE
 

@@ -13,7 +13,8 @@ from forkhunt.simulator.oracle import Divergence, Finalization
 
 # "lag": some honest nodes finalized every height, and others had not when the run timed out.
 # "stall": none had. "stopped": the caller's event limit, or the simulator's capacity, ended the run.
-Ending = Literal["finished", "lag", "stall", "stopped"]
+# "rejection": an honest node rejected an accepted block, which ends a run before its last height.
+Ending = Literal["finished", "lag", "stall", "stopped", "rejection"]
 
 
 class ClientFailure(NamedTuple):

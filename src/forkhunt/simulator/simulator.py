@@ -27,6 +27,7 @@ from forkhunt.simulator.final_query import run_final_queries
 from forkhunt.simulator.final_requests import finish_requests
 from forkhunt.simulator.memory import KernelMemory
 from forkhunt.simulator.publication import PublishedRun, publish_observation
+from forkhunt.simulator.rejected_blocks import advance_until_rejection
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, AdversaryCall, Run
 from forkhunt.simulator.summary import has_honest_fork, judge_run, summarize_run
@@ -134,7 +135,9 @@ class Simulator:
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
             advance = partial(self._advance, run, limit, on_step, traced_node)
             run.deferred_errors = []
-            if (reason := advance()) in (state.FINISHED, state.TIMED_OUT) and self.protocol.has_connections:
+            has_connections = self.protocol.has_connections
+            reason = advance_until_rejection(run, advance) if has_connections else advance()
+            if reason in (state.FINISHED, state.TIMED_OUT) and has_connections:
                 stop_reason = finish_requests(run, advance)
                 reason = run_final_queries(run, reason, advance) if stop_reason is None else stop_reason
             return _observe_run(run, reason, observers)

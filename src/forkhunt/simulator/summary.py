@@ -20,6 +20,7 @@ from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
 from forkhunt.simulator.lost_writes import find_lost_write
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
+from forkhunt.simulator.rejected_blocks import find_rejected_block
 from forkhunt.simulator.result import Ending, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.step_log import KernelStepLog
@@ -241,6 +242,9 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     ending: Ending = "stopped" if reason == state.STOPPED else "finished"
     if reason != state.STOPPED and min(heights.values(), default=0) < run.scenario.heights:
         ending = "lag" if max(heights.values(), default=0) >= run.scenario.heights else "stall"
+    rejections = find_rejected_block(run) if run.protocol.has_connections else []
+    if rejections and ending in ("lag", "stall"):
+        ending = "rejection"
     rows = memory.rows[: memory["row_count"]]
     masks = _list_compared_clients(run)
     judgement = judge_run(run)
@@ -264,7 +268,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        violations=(*run.protocol.find_violations(run.scenario, log), *lost_writes),
+        violations=(*run.protocol.find_violations(run.scenario, log), *lost_writes, *rejections),
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,

@@ -24,7 +24,7 @@ from forkhunt.model.protocol import (
 from forkhunt.model.request_records import encode_request
 from forkhunt.model.requests import Request, get_request
 from forkhunt.model.scenario import Count, Match, Record, Scenario, Submit, add_rules
-from forkhunt.model.violation import LOST_WRITE, StepLog, Violation
+from forkhunt.model.violation import LOST_WRITE, REJECTED_BLOCK, StepLog, Violation
 from forkhunt.protocols.bft.liveness import can_stay_stalled
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
@@ -47,6 +47,8 @@ _TYPE_NAMES: Final = {
     segment.PREVOTE_TYPE: "prevote",
     segment.PRECOMMIT_TYPE: "precommit",
     segment.LEADER_TYPE: "leader",
+    segment.ACCEPTED_TYPE: "log.accepted",
+    segment.REJECTED_TYPE: "log.rejected",
 }
 _TYPE_CODES: Final = {name: code for code, name in _TYPE_NAMES.items()}
 
@@ -78,6 +80,7 @@ class DescribedProtocol(Protocol):
     has_connections = True
     rule_descriptions = RULE_DESCRIPTIONS | {
         "single_leader": "A term has at most one leader.",
+        REJECTED_BLOCK: "No honest node rejects as invalid a block that an honest node accepts.",
         LOST_WRITE: "A node that has caught up has every acknowledged write that no later request replaced.",
     }
     monitor_options = MonitorOptions()

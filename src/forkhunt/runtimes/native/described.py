@@ -18,6 +18,8 @@ from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 _MAX_VALUE_SIZE: Final = 64
 _MAX_DETAIL_SIZE: Final = 4096
 _SHOWN_SIZE: Final = 200
+_MAX_BLOCK_TEXT_SIZE: Final = 512
+_NOT_PRINTABLE: Final = re.compile(rb"[^ -~]")
 _RESULTS_HASH_LENGTH: Final = 16
 
 
@@ -60,6 +62,10 @@ class DescribedDaemon(Daemon):
             (segment.LEADER_TYPE, log.leader),
         )
         self._votes = [(code, re.compile(pattern.encode())) for code, pattern in votes if pattern is not None]
+        blocks = (segment.ACCEPTED_TYPE, log.accepted), (segment.REJECTED_TYPE, log.rejected)
+        self._blocks = [
+            (code, re.compile(pattern.encode())) for code, pattern in blocks if pattern is not None
+        ]
 
     def create_launch(self, index: int, genesis: bytes) -> Launch:
         try:
@@ -98,7 +104,7 @@ class DescribedDaemon(Daemon):
         )
 
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:
-        """A vote is a SEND record."""
+        """A vote, and the verdict on a block, is a SEND record."""
         if self._finalized is not None and (match := self._finalized.search(line)):
             height, _ = read_position(match)
             # Height 0 is a genesis block.
@@ -114,4 +120,9 @@ class DescribedDaemon(Daemon):
                 value = match.groupdict(b"").get("value", b"")[:_MAX_DETAIL_SIZE]
                 body = _compute_vote_id(vote_type, value) + value
                 return abi.SEND, segment.encode_message(vote_type, *read_position(match), body)
+        for block_type, pattern in self._blocks:
+            if (match := pattern.search(line)) and match["value"]:
+                block_id = hashlib.sha256(match["value"]).digest()[: segment.VOTE_HASH_SIZE]
+                text = _NOT_PRINTABLE.sub(b"?", match[0][:_MAX_BLOCK_TEXT_SIZE])
+                return abi.SEND, segment.encode_message(block_type, 0, 0, block_id + text)
         return None
