@@ -61,7 +61,7 @@ def test_output_lists_misses_and_separates_forks_from_failures():
     other = FormScore("finding-1", "finding", 10, "other bug", is_located=True)
     saved = FormScore("report-2", "violation", 20, "saved", is_located=False)
     trials = [RealTrial("x", "fork", 1, 60, 9, [other]), RealTrial("y", "failure", 1, 25, 4, [other, saved])]
-    assert format_real_trial(trials[0]).endswith("9 scenarios; minimized items: 1 other bug")
+    assert format_real_trial(trials[0]).endswith("9 scenarios; findings and blocking reports: 1 other bug")
     assert format_real_trial(trials[1]).endswith(
         "saved as violation report-2 at 20 core-s, function not named"
     )

@@ -18,7 +18,7 @@ def format_real_trial(trial: RealTrial) -> str:
         items = ", ".join(f"{count} {attribution}" for attribution, count in sorted(counts.items()))
         outcome = (
             f"missed in {trial.cpu_seconds:.0f} core-s and {trial.scenario_count} scenarios; "
-            f"minimized items: {items or 'none'}"
+            f"findings and blocking reports: {items or 'none'}"
         )
     return f"{trial.name:24} seed {trial.seed}: {outcome}"
 

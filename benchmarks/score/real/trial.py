@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from math import ceil
 from multiprocessing import get_context
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 import psutil
 from msgspec import Struct
@@ -38,11 +38,11 @@ class TrialSettings(NamedTuple):
 
 
 class Form(NamedTuple):
-    """The minimized `scenario` of the finding or blocking report `item_id`."""
+    """The minimized `scenario` of the finding or blocking report `item_id`, once it has one."""
 
     item_id: str
     item_kind: str
-    scenario: bytes
+    scenario: bytes | None
     locations: tuple[CauseLocation, ...]
 
 
@@ -52,7 +52,7 @@ class FormScore(Struct):
     item_id: str
     item_kind: str
     cpu_seconds: float
-    attribution: Attribution
+    attribution: Attribution | Literal["not minimized"]
     is_located: bool
 
 
@@ -87,7 +87,8 @@ def _list_forms(client: ClusterClient, campaign: str) -> Iterator[Form]:
         scenario = client.get_finding(finding.id, campaign).minimized.scenario
         yield Form(finding.id, "finding", scenario, finding.locations)
     for summary in client.list_reports(campaign):
-        if summary.is_blocking and (form := client.get_report(summary.id).report.minimized_scenario):
+        if summary.is_blocking:
+            form = client.get_report(summary.id).report.minimized_scenario
             yield Form(summary.id, summary.kind, form, summary.locations)
 
 
@@ -137,7 +138,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
                     break
                 for form in forms:
                     listed.setdefault(form, cpu_seconds)
-                    if form.scenario not in attributions:
+                    if form.scenario and form.scenario not in attributions:
                         arguments = bug, settings.builds_directory, form.scenario
                         attributions[form.scenario] = pool.submit(attribute_form, *arguments)
         scores = [
@@ -145,7 +146,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
                 form.item_id,
                 form.item_kind,
                 listed_at,
-                attributions[form.scenario].result(),
+                attributions[form.scenario].result() if form.scenario else "not minimized",
                 any(
                     get_short_name(item.function or "") in bug.details.functions
                     for item in form.locations[:3]
