@@ -65,6 +65,8 @@ def test_output_lists_misses_and_separates_forks_from_failures():
     assert format_real_trial(trials[1]).endswith(
         "saved as violation report-2 at 20 core-s, function not named"
     )
+    trials[0].is_hit = True
+    assert "hit, but not saved, in 60 core-s" in format_real_trial(trials[0])
     assert format_real_table(trials).splitlines()[2:] == [
         "| fork | 1 | 1 | 0 | 0 | x |",
         "| failure | 1 | 1 | 1 | 0 |  |",

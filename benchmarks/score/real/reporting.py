@@ -16,8 +16,9 @@ def format_real_trial(trial: RealTrial) -> str:
     else:
         counts = Counter({form.item_id: form.attribution for form in trial.forms}.values())
         items = ", ".join(f"{count} {attribution}" for attribution, count in sorted(counts.items()))
+        step = "hit, but not saved," if trial.is_hit else "missed"
         outcome = (
-            f"missed in {trial.cpu_seconds:.0f} core-s and {trial.scenario_count} scenarios; "
+            f"{step} in {trial.cpu_seconds:.0f} core-s and {trial.scenario_count} scenarios; "
             f"findings and blocking reports: {items or 'none'}"
         )
     return f"{trial.name:24} seed {trial.seed}: {outcome}"

@@ -18,6 +18,7 @@ from msgspec import Struct
 from benchmarks.score.bug_sets import get_short_name
 from benchmarks.score.real.attribution import Attribution, attribute_form
 from benchmarks.score.real.bugs import Kind, RealBug
+from benchmarks.score.stored_hits import read_stored_hits
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import CONFIG_NAME, Cluster
 from forkhunt.model.errors import UnavailableError
@@ -26,6 +27,7 @@ from forkhunt.model.evidence import CauseLocation
 POLL_INTERVAL_S: Final = 2.0
 # The CPU budget ends a trial. A duration is wall time, which would end it early on a busy machine.
 _DURATION_FACTOR: Final = 20
+_MAX_ATTRIBUTED_HITS: Final = 10
 
 
 class TrialSettings(NamedTuple):
@@ -57,7 +59,10 @@ class FormScore(Struct):
 
 
 class RealTrial(Struct):
-    """Only ids and counts describe the forms of other bugs, since those can be unpublished."""
+    """Only ids and counts describe the forms of other bugs, since those can be unpublished.
+
+    A missed bug `is_hit` if a stored divergence shows it, so that triage lost it, and not the search.
+    """
 
     name: str
     kind: Kind
@@ -65,6 +70,7 @@ class RealTrial(Struct):
     cpu_seconds: float
     scenario_count: int
     forms: list[FormScore]
+    is_hit: bool = False
 
     def get_saved_form(self) -> FormScore | None:
         """Return the first form that shows the bug."""
@@ -112,6 +118,13 @@ def _start_campaign(
         process.wait()
 
 
+def has_stored_hit(bug: RealBug, builds_directory: Path, directory: Path) -> bool:
+    """Return whether one of the first divergences that the campaign in `directory` stored shows `bug`."""
+    hits = read_stored_hits(directory)
+    scenarios = [*hits.candidates, *hits.others][:_MAX_ATTRIBUTED_HITS]
+    return any(attribute_form(bug, builds_directory, scenario) == "saved" for scenario in scenarios)
+
+
 def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings) -> RealTrial:
     """Run a campaign in `directory`. Its whole CPU time counts, and that of the attribution does not."""
     campaign_path = bug.get_campaign_path(settings.builds_directory, "affected")
@@ -154,4 +167,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
             )
             for form, listed_at in listed.items()
         ]
-    return RealTrial(bug.name, bug.details.kind, seed, cpu_seconds, scenario_count, scores)
+        trial = RealTrial(bug.name, bug.details.kind, seed, cpu_seconds, scenario_count, scores)
+        if scenario_count and trial.get_saved_form() is None:
+            trial.is_hit = pool.submit(has_stored_hit, bug, settings.builds_directory, directory).result()
+    return trial
