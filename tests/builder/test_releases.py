@@ -45,7 +45,7 @@ def test_single_release_gives_a_valid_campaign(tmp_path):
 
 
 @pytest.mark.slow
-def test_patch_of_one_release_leaves_the_other_unchanged(tmp_path):
+def test_patch_applies_to_one_release_or_to_all(tmp_path):
     patch = tmp_path / "patch"
     patch.write_text(
         "--- /dev/null\n+++ b/added.go\n@@ -0,0 +1,2 @@\n+package raft\n+func init() { print(1) }\n"
@@ -53,6 +53,9 @@ def test_patch_of_one_release_leaves_the_other_unchanged(tmp_path):
     options = {"protocol": "hashicorp-raft", "runtime": "native", "keeps_unpatched": True}
     result = build_clients(tmp_path, patches=[f"1.8.0={patch}"], **options)
     assert list(result.builds) == ["1.7.3", "1.8.0", "1.8.0-unpatched"]
+    # Four builds do not fit the recipe's smallest cluster.
+    campaign, builds = load_campaign(build_clients(tmp_path, patches=[patch], **options).campaign_path)
+    assert (len(builds), campaign.search.node_counts) == (4, (4, 4, 5))
 
 
 @pytest.mark.slow

@@ -1,6 +1,7 @@
 """Builds the bundled clients of one protocol into a campaign directory."""
 
 import hashlib
+import re
 import shutil
 import tempfile
 from collections.abc import Callable, Collection, Iterable
@@ -40,6 +41,7 @@ COPY_SUFFIX: Final = "-copy"
 
 _ARTIFACT_PATTERNS: Final = ("target", "vendor", ".zig-cache", "*.wasm")
 _MAX_LOG_LENGTH: Final = 6000
+_NODE_COUNTS: Final = re.compile(r"^node_counts = \[(.*)\]$", re.MULTILINE)
 
 
 class IneffectivePatchError(InputError):
@@ -244,7 +246,15 @@ def _format_campaign(
         # A campaign needs two builds with different settings, but the nodes of one release can fork too.
         if client.version and len(builds) == 1:
             lines += _format_build(name + COPY_SUFFIX, table, f'environment.COPY = "1"\n{client.daemon}')
-    return "\n".join(lines) + "\n" + recipe.campaign
+    return "\n".join(lines) + "\n" + _raise_node_counts(recipe.campaign, len(builds))
+
+
+def _raise_node_counts(campaign: str, build_count: int) -> str:
+    """Every generated scenario has a node of each build, so no cluster can be smaller than `build_count`."""
+    return _NODE_COUNTS.sub(
+        lambda match: f"node_counts = {[max(int(count), build_count) for count in match[1].split(',')]}",
+        campaign,
+    )
 
 
 def _format_build(name: str, table: dict[str, str], daemon: str) -> list[str]:
