@@ -70,6 +70,8 @@ def test_inotify_gives_the_events_of_linux(run_daemon, tmp_path):
         ("need memory", "the limit is 2147483648 bytes; raise daemon.limits.memory_mib"),
         ("need_and_report ipv6", "refused socket with EAFNOSUPPORT\nlog: ipv6: Address family"),
         ("need_and_report /proc/meminfo", "the simulator lacks /proc/meminfo; add it to daemon.files"),
+        ("need_and_report /etc/passwd", "the simulator lacks /etc/passwd"),
+        ("look_up peer.example", "the simulator has no DNS; add /etc/hosts to daemon.files"),
         (f"start_slowly {SLOW_CALL_COUNT}", "start-up exceeded daemon.limits.startup_seconds = 5"),
     ],
 )
@@ -92,7 +94,13 @@ def test_a_setup_command_that_meets_a_gap_blames_no_client(run_daemon):
         run_daemon("print x", 'setup = [["/bin/tool", "need", "ipv6"]]')
 
 
-@pytest.mark.parametrize("arguments", ["fall_back_and_fail", "tolerate_and_fail io_uring"])
+def test_a_process_beside_the_daemon_that_keeps_meeting_a_gap_blames_no_client(run_daemon):
+    processes, crash = 'processes = [{ command = ["/bin/tool", "need", "ipv6"] }]', format_crash(down_ms=4000)
+    with pytest.raises(StepError, match="keeps exiting with status 1, after the simulator refused socket"):
+        run_daemon("print x", processes, crash)
+
+
+@pytest.mark.parametrize("arguments", ["fall_back_and_fail", "tolerate_and_fail io_uring", "need /data/lost"])
 def test_a_failure_after_a_tolerated_gap_is_the_clients(run_daemon, arguments):
     assert get_failure(run_daemon(arguments)) == "exited with status 1"
 
@@ -107,6 +115,7 @@ def test_a_failure_after_a_tolerated_gap_is_the_clients(run_daemon, arguments):
         ("tolerate /proc/meminfo", 'files."/proc/meminfo" = ""', "ok"),
         (f"start_slowly {SLOW_CALL_COUNT}", "limits.startup_seconds = 20", "height=1 value=same"),
         (f"step_slowly {SLOW_CALL_COUNT}", "limits.step_seconds = 20", "height=1 value=same"),
+        ("look_up peer.example", 'files."/etc/hosts" = "10.0.0.1 peer.example\\n"', "height=1 value=same"),
         ("print $start_time", "", "1800000000 at 1800000000"),
         (
             "print $key/$keys",

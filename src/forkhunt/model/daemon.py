@@ -57,6 +57,11 @@ class Launch(NamedTuple):
     limits: Limits | None = None
     failing_calls: tuple[str, ...] = ()
 
+    @property
+    def has_gap_errors(self) -> bool:
+        """Whether a failure that the simulator can have caused is an error that blames no client."""
+        return self.limits is not None and self.revision >= Revision.GAP_ERRORS
+
 
 class Daemon(ABC):
     """Translates between ABI records and a daemon's ordinary I/O. Every method is a pure function.

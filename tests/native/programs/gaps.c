@@ -7,6 +7,7 @@
 #include <linux/fs.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <netdb.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -91,7 +92,7 @@ static long use_resource(const char *name) {
     if (!strcmp(name, "xattr")) return setxattr("/data", "user.a", "b", 1, 0);
     if (!strcmp(name, "fork")) return fork();
     if (!strcmp(name, "ptrace")) return syscall(SYS_ptrace);
-    if (!strcmp(name, "/proc/meminfo")) return open(name, O_RDONLY);
+    if (name[0] == '/') return open(name, O_RDONLY);
     if (!strcmp(name, "clone_file")) return ioctl(creat("/data/copy", 0600), FICLONE, 0);
     if (!strcmp(name, "close_events")) return inotify_add_watch(inotify_init(), "/data", IN_CLOSE_WRITE);
     if (!strcmp(name, "file_size")) return pwrite(creat("/data/large", 0600), "x", 1, 1L << 30);
@@ -123,6 +124,10 @@ int main(int count, char **arguments) {
     } else if (!strcmp(mode, "need_and_report")) {
         int code = use_resource(parameter) < 0 ? errno : 0;
         if (code) return usleep(10000), printf("%s: %s\n", parameter, strerror(code)), 1;
+    } else if (!strcmp(mode, "look_up")) {
+        struct addrinfo *addresses;
+        int code = getaddrinfo(parameter, NULL, &(struct addrinfo){.ai_family = AF_INET}, &addresses);
+        if (code) return printf("%s: %s\n", parameter, code == EAI_AGAIN ? "Temporary failure in name resolution" : gai_strerror(code)), 1;
     } else if (!strcmp(mode, "tolerate")) {
         printf("%s\n", use_resource(parameter) < 0 ? strerror(errno) : "ok");
     } else if (!strcmp(mode, "fall_back_and_fail")) {

@@ -20,7 +20,14 @@ from forkhunt.runtimes.native.errors import (
 from forkhunt.runtimes.native.process import Process
 
 _MISSING_SYSTEM_FILE: Final = re.compile(
-    r"^(?=.*(?:no such file|ENOENT)).*?(?<![\w/.])(/(?:proc|sys)/[\w/.-]+)", re.IGNORECASE | re.MULTILINE
+    r"^(?=.*(?:no such file|ENOENT)).*?"
+    r"(?<![\w/.])(/(?:(?:proc|sys)/[\w/.-]+|etc/(?:passwd|group|machine-id)\b))",
+    re.IGNORECASE | re.MULTILINE,
+)
+# A failed lookup of a host name, in the words of glibc, musl, Go, Java and Node.js.
+_FAILED_LOOKUP: Final = re.compile(
+    r"failure in name resolution|Name or service not known|Name does not resolve|lookup \S+ on \S+:53"
+    r"|UnknownHostException|getaddrinfo (?:ENOTFOUND|EAI_AGAIN)"
 )
 
 
@@ -54,11 +61,12 @@ def attribute_limit(
     return ClientError(f"{error}\nlimit: {limit}")
 
 
-def find_gap(error: ClientError, process: Process, fatal_text: str) -> UnsupportedError | None:
-    """Return the gap that can have caused `error` of `process`, whose log ends with `fatal_text`."""
+def describe_gap(process: Process, fatal_text: str) -> str | None:
+    """Return a clause on the gap that can have ended `process`, whose log ends with `fatal_text`."""
     if refusal := process.refusals.find_cause(process.call_count, fatal_text):
-        code_name = errno.errorcode[refusal.code]
-        return UnsupportedError(f"{error}, after the simulator refused {refusal.name} with {code_name}")
+        return f"after the simulator refused {refusal.name} with {errno.errorcode[refusal.code]}"
     if match := _MISSING_SYSTEM_FILE.search(fatal_text):
-        return UnsupportedError(f"{error}, because the simulator lacks {match[1]}; add it to daemon.files")
+        return f"because the simulator lacks {match[1]}; add it to daemon.files"
+    if _FAILED_LOOKUP.search(fatal_text):
+        return "because the simulator has no DNS; add /etc/hosts to daemon.files"
     return None

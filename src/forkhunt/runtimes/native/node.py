@@ -7,14 +7,13 @@ from typing import Final, NamedTuple
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon, Launch
 from forkhunt.model.limits import Limits
-from forkhunt.model.revision import Revision
 from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
-from forkhunt.runtimes.native.errors import ClientError, LimitError
+from forkhunt.runtimes.native.errors import ClientError, LimitError, UnsupportedError
 from forkhunt.runtimes.native.events import EventMatcher
 from forkhunt.runtimes.native.frames import FramedTransport
-from forkhunt.runtimes.native.gaps import attribute_limit, find_gap
+from forkhunt.runtimes.native.gaps import attribute_limit, describe_gap
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.mounting import create_system_files, mount_volume
@@ -72,7 +71,7 @@ class NativeNode:
         if self._running is None:
             return error
         processes, _, volume, launch = self._running
-        if launch.limits is None or launch.revision < Revision.GAP_ERRORS:
+        if launch.limits is None or not launch.has_gap_errors:
             return error
         process = processes.last_process
         if isinstance(error, LimitError):
@@ -85,7 +84,8 @@ class NativeNode:
                 skew_ms=skew_ms,
             )
         else:
-            cause = find_gap(error, process, self.console.get_fatal_text()) or error
+            gap = describe_gap(process, self.console.get_fatal_text())
+            cause = error if gap is None else UnsupportedError(f"{error}, {gap}")
         if isinstance(cause, StepError):
             return type(cause)(self.console.describe_failure(f"{self._image.name}: {cause}"))
         return cause

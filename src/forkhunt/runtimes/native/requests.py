@@ -13,7 +13,7 @@ from urllib.parse import quote
 from forkhunt.model.daemon import Address
 from forkhunt.model.requests import DaemonRequest, RequestTemplate
 from forkhunt.model.templates import expand_template
-from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.errors import LimitError
 from forkhunt.runtimes.native.linux.sockets import Link, Socket
 from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.scheduler import ThreadScheduler
@@ -37,7 +37,7 @@ class _Output(bytearray):
     def append_bytes(self, data: bytes) -> None:
         self.extend(data)
         if len(self) > _MAX_RESPONSE_SIZE:
-            raise ClientError(f"malformed report: a response exceeds {_MAX_RESPONSE_SIZE} bytes")
+            raise LimitError(f"malformed report: a response exceeds {_MAX_RESPONSE_SIZE} bytes")
 
 
 def _connect_socket(listener: Socket, link: Link, sink: Callable[[bytes], None], data: bytes) -> Socket:

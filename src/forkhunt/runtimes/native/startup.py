@@ -6,6 +6,7 @@ from typing import Final
 from forkhunt.model.daemon import Launch
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.errors import ClientError
+from forkhunt.runtimes.native.gaps import describe_gap
 from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.scheduler import SECOND_NS
 from forkhunt.runtimes.native.volume import Volume
@@ -13,6 +14,8 @@ from forkhunt.runtimes.native.volume import Volume
 # The delay doubles after each failure, so a command that can never succeed costs little.
 _FIRST_RESTART_DELAY_NS: Final = SECOND_NS // 2
 _MAX_RESTART_DELAY_NS: Final = 8 * SECOND_NS
+# The fourth failure in a row. Earlier ones can mean that the daemon is not listening yet.
+_LASTING_FAILURE_DELAY_NS: Final = 4 * SECOND_NS
 
 
 class Startup:
@@ -51,6 +54,11 @@ class Startup:
         for command in self._launch.processes:
             self._start_companion(command, _FIRST_RESTART_DELAY_NS)
 
+    def _has_met_gap(self) -> bool:
+        """Test whether the node would take the exit of the last process for an error of the simulator."""
+        launch, process = self._launch, self._processes.last_process
+        return launch.has_gap_errors and describe_gap(process, self._console.get_fatal_text()) is not None
+
     def _start_companion(self, command: Sequence[str], delay_ns: int) -> None:
         """Start `command`, and again `delay_ns` after it has failed."""
         scheduler = self._processes.daemon.scheduler
@@ -60,6 +68,8 @@ class Startup:
             self._start_companion(command, min(2 * delay_ns, _MAX_RESTART_DELAY_NS))
 
         def handle_exit(status: int) -> None:
+            if status and delay_ns >= _LASTING_FAILURE_DELAY_NS and self._has_met_gap():
+                raise ClientError(f"{command[0]} of daemon.processes keeps exiting with status {status}")
             if status:
                 scheduler.deadlines[restart_command] = scheduler.get_time() + delay_ns
 
