@@ -9,10 +9,10 @@ from wasm_harness import assemble_client, describe_build, load_file, run_command
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
+from forkhunt.runtimes.debug_info.symbols import find_library_files, shorten_go_name, shorten_symbol
 from forkhunt.runtimes.wasm.binary import HEADER, Section, encode_sized, iterate_sections
 from forkhunt.runtimes.wasm.locations import Location, load_source_map
 from forkhunt.runtimes.wasm.probes import Probes, load_probe_sites
-from forkhunt.runtimes.wasm.symbols import find_library_files, shorten_go_name, shorten_symbol
 from forkhunt.simulator.simulator import Simulator
 
 REPOSITORY = Path(__file__).parents[2]

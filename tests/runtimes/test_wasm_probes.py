@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from wasm_harness import ALL_PROBES, load_file, run_command, run_step
 
+from forkhunt.runtimes.debug_info.symbols import is_runtime_function
 from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, Probes, Relation
-from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 STORE = "(i32.store (i32.const 0) (i32.const 1))"
 BRANCHES = f"""

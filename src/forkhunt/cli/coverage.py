@@ -14,6 +14,7 @@ from forkhunt.cluster.admin.coverage_report import (
 )
 from forkhunt.cluster.admin.gate import find_campaign
 from forkhunt.cluster.config import CONFIG_NAME
+from forkhunt.model.errors import InputError
 
 
 def report_coverage(
@@ -33,6 +34,12 @@ def report_coverage(
     lcov_directory: Annotated[
         Path | None, typer.Option("--lcov-dir", metavar="DIR", help="Write CLIENT.info for each build.")
     ] = None,
+    file_patterns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--files", metavar="PATTERN", help="Only the source files that match, such as '*/mvcc/*'."
+        ),
+    ] = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """List, for each build, the functions and lines that the campaign was never seen to execute."""
@@ -43,6 +50,10 @@ def report_coverage(
         status = find_last_campaign(client, directory) if is_directory else find_campaign(client, campaign)
         coverage = client.get_coverage(status.id)
         reports = create_reports(client, status, coverage)
+    if file_patterns:
+        reports = {name: report and report.select_files(file_patterns) for name, report in reports.items()}
+        if any(reports.values()) and not any(report and report.code for report in reports.values()):
+            raise InputError(f"no source file matches --files {' or '.join(map(repr, file_patterns))}")
     if lcov_directory:
         lcov_directory.mkdir(parents=True, exist_ok=True)
         for name in filter(reports.get, reports):
@@ -54,5 +65,7 @@ def report_coverage(
         "campaign": status.id,
         "scenario_count": coverage.scenario_count,
         "builds": {name: report and report.describe_json() for name, report in reports.items()},
+        "unavailable_reasons": coverage.unavailable_reasons,
     }
-    output.print_result(result, format_report(status.id, coverage.scenario_count, reports), as_json)
+    text = format_report(status.id, coverage.scenario_count, reports, coverage.unavailable_reasons)
+    output.print_result(result, text, as_json)

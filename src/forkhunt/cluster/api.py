@@ -149,10 +149,14 @@ class CoverageDetail(Struct):
 
 
 class CampaignCoverage(Struct):
-    """`builds` is by client name, with None for a build that has not been measured."""
+    """`builds` is by client name, with None for a build that has not been measured.
+
+    `unavailable_reasons` says why some of those cannot be.
+    """
 
     scenario_count: int
     builds: dict[str, CoverageDetail | None]
+    unavailable_reasons: dict[str, str] = {}
 
 
 class Verdict(Struct):

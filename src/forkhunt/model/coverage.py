@@ -1,6 +1,6 @@
 """Sets of source lines and functions. They name the source, so they do not depend on how code is probed."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Final, TypeVar
 
 from msgspec import structs
@@ -28,6 +28,12 @@ class CodeSet(Record):
     def __sub__(self, other: "CodeSet") -> "CodeSet":
         return CodeSet(_subtract(self.lines, other.lines), _subtract(self.functions, other.functions))
 
+    def select_files(self, files: Container[str]) -> "CodeSet":
+        return CodeSet(
+            {file: lines for file, lines in self.lines.items() if file in files},
+            {file: names for file, names in self.functions.items() if file in files},
+        )
+
     def count_lines(self) -> int:
         return sum(map(len, self.lines.values()))
 
@@ -36,11 +42,15 @@ class CodeSet(Record):
 
 
 class BuildCoverage(Record):
-    """The `executed` code of a build that has `line_count` lines and `function_count` functions."""
+    """The `executed` code of a build that has `line_count` lines and `function_count` functions.
+
+    `unavailable_reason` says why a build cannot be measured.
+    """
 
     executed: CodeSet
     line_count: int
     function_count: int
+    unavailable_reason: str = ""
 
 
 # By client name.
@@ -73,4 +83,5 @@ def subtract_coverage(coverage: Mapping[str, BuildCoverage], known: Mapping[str,
         client: structs.replace(item, executed=executed)
         for client, item in coverage.items()
         if (executed := item.executed - known[client].executed if client in known else item.executed)
+        or (item.unavailable_reason and client not in known)
     }

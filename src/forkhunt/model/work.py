@@ -158,6 +158,8 @@ class ExploreRequest(Record):
     known: tuple[Cause, ...] = ()
     known_reports: tuple[KnownReport, ...] = ()
     coverage_share: float = 0.0
+    # A native build's coverage has all that this process has executed for that campaign.
+    campaign: str | None = None
     is_first: bool = False
     # The scenarios of earlier findings and reports, around which a share of the unit searches.
     regressions: tuple[bytes, ...] = ()

@@ -16,8 +16,10 @@ from forkhunt.model.coverage import BuildCoverage, Coverage
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.constants import list_wasm_builds
+from forkhunt.observers.native_coverage import NativeCoverage
+from forkhunt.runtimes.debug_info.block_lines import BlockLines
 from forkhunt.runtimes.interface import Runtime, RuntimeWrapper
-from forkhunt.runtimes.wasm.block_lines import BlockLines, load_block_lines
+from forkhunt.runtimes.wasm.block_lines import load_block_lines
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.work_clock import refund_ticks
 from forkhunt.simulator.result import RunResult
@@ -54,6 +56,12 @@ class CoverageCollector:
         self._builds = list_wasm_builds(simulator)
         self._executed: dict[str, NDArray[np.bool_]] = {}
         self._tables: dict[str, _BuildTable] = {}
+        self.native = NativeCoverage(simulator)
+
+    def start_task(self, campaign: str | None) -> None:
+        """Discard what a failed task has left."""
+        self._executed = {}
+        self.native.select_campaign(campaign)
 
     @cached_property
     def _runtimes(self) -> dict[str, ProbedRuntime]:
@@ -93,13 +101,13 @@ class CoverageCollector:
         return None if any(runtime.out_of_fuel_count for runtime in runtimes.values()) else result
 
     def take_coverage(self) -> Coverage:
-        """Return what was executed since the previous call."""
+        """Return what was executed since the previous call, and for native builds in the whole campaign."""
         executed, self._executed = self._executed, {}
-        coverage = {}
+        coverage = self.native.get_coverage()
         for client, is_executed in executed.items():
-            lines, *totals = self._load_table(client)
+            lines, line_count, function_count = self._load_table(client)
             coverage[client] = BuildCoverage(
-                lines.collect_code(np.flatnonzero(is_executed).tolist()), *totals
+                lines.collect_code(np.flatnonzero(is_executed).tolist()), line_count, function_count
             )
         return coverage
 
@@ -122,6 +130,11 @@ class SamplingSimulator(Simulator):
 
     def run(self, scenario: Scenario, **options: Any) -> RunResult:
         # A probed run may have to be repeated, and a trace cannot be streamed twice.
+        if self._collector.native.has_builds and not options.get("on_step") and self._get_node_share():
+            return self._collector.native.run(self._run_with_sampling, scenario, **options)
+        return self._run_with_sampling(scenario, **options)
+
+    def _run_with_sampling(self, scenario: Scenario, **options: Any) -> RunResult:
         # Probes are in the ordinary module, so a probed node would not run the sanitized variant.
         node_share = 0.0 if options.get("on_step") or scenario.sanitized else self._get_node_share()
         if (

@@ -54,6 +54,17 @@ def exclude_work() -> Iterator[None]:
         _is_excluded.reset(token)
 
 
+@contextmanager
+def refund_work_on_error() -> Iterator[None]:
+    """Set the clock back if the block raises, for an attempt that must leave no trace."""
+    values = _TICKS[0], _STARTUP_WORK[0]
+    try:
+        yield
+    except BaseException:
+        _TICKS[0], _STARTUP_WORK[0] = values
+        raise
+
+
 def is_work_excluded() -> bool:
     """Test whether the caller is within `exclude_work`."""
     return _is_excluded.get()

@@ -47,7 +47,8 @@ def find_last_campaign(client: ClusterClient, directory: Path) -> CampaignStatus
 def create_reports(
     client: ClusterClient, status: CampaignStatus, coverage: CampaignCoverage
 ) -> dict[str, BuildReport | None]:
-    """A build has no report if it is native, or if no run of it was measured."""
+    """A build has no report if no run of it was measured."""
+    from forkhunt.runtimes.native.blocks import load_native_blocks
     from forkhunt.runtimes.wasm.block_lines import load_block_lines
 
     reports: dict[str, BuildReport | None] = dict.fromkeys(coverage.builds)
@@ -57,5 +58,8 @@ def create_reports(
                 reference = status.spec.build_set.builds[name]
                 build = Build(reference.digest, reference.runtime, Path(directory_name, reference.digest))
                 client.download_build(build.digest, build.path)
-                reports[name] = create_build_report(build.digest, detail, load_block_lines(build))
+                table = (
+                    load_native_blocks(build).lines if build.runtime == "native" else load_block_lines(build)
+                )
+                reports[name] = create_build_report(build.digest, detail, table)
     return reports

@@ -1,9 +1,10 @@
 """The coverage of builds as text, JSON and LCOV."""
 
+import fnmatch
 import itertools
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import structs
@@ -14,7 +15,7 @@ from forkhunt.model.coverage import UNKNOWN_FILE, CodeSet
 from forkhunt.model.errors import InputError
 
 if TYPE_CHECKING:
-    from forkhunt.runtimes.wasm.block_lines import BlockLines
+    from forkhunt.runtimes.debug_info.block_lines import BlockLines
 
 
 class BuildReport(NamedTuple):
@@ -25,6 +26,20 @@ class BuildReport(NamedTuple):
     code: CodeSet
     unexecuted: CodeSet
     first_lines: dict[tuple[str, str], int]
+
+    def select_files(self, patterns: Collection[str]) -> "BuildReport":
+        """Return the report of the source files that match any of the shell-style `patterns`."""
+        paths = {*self.code.lines, *self.code.functions}
+        files = {path for pattern in patterns for path in fnmatch.filter(paths, pattern)}
+        code, unexecuted = self.code.select_files(files), self.unexecuted.select_files(files)
+        summary = structs.replace(
+            self.summary,
+            line_count=code.count_lines(),
+            executed_line_count=code.count_lines() - unexecuted.count_lines(),
+            function_count=code.count_functions(),
+            executed_function_count=code.count_functions() - unexecuted.count_functions(),
+        )
+        return self._replace(summary=summary, code=code, unexecuted=unexecuted)
 
     def describe_json(self) -> dict[str, object]:
         functions = [
@@ -60,9 +75,13 @@ def _format_ranges(lines: frozenset[int], unexecuted: frozenset[int]) -> str:
     return ", ".join(str(run[0]) if len(run) == 1 else f"{run[0]}-{run[-1]}" for run in runs)
 
 
-def _list_text_lines(name: str, report: BuildReport | None) -> Iterator[str]:
+def _list_text_lines(name: str, report: BuildReport | None, unavailable_reason: str | None) -> Iterator[str]:
     if report is None:
-        yield f"{name}: not measured; the build is native, or no unit has probed it yet"
+        yield (
+            f"{name}: no coverage; {unavailable_reason}"
+            if unavailable_reason
+            else f"{name}: not measured yet"
+        )
         return
     yield f"{name}: {format_coverage(report.summary)}"
     yield f"  last new code after {report.summary.last_gain_scenario_count:,} scenarios"
@@ -75,10 +94,18 @@ def _list_text_lines(name: str, report: BuildReport | None) -> Iterator[str]:
             yield f"    lines: {_format_ranges(report.code.lines[file], unexecuted.lines[file])}"
 
 
-def format_report(campaign: str, scenario_count: int, reports: Mapping[str, BuildReport | None]) -> str:
+def format_report(
+    campaign: str,
+    scenario_count: int,
+    reports: Mapping[str, BuildReport | None],
+    unavailable_reasons: Mapping[str, str],
+) -> str:
     """Return the readable report."""
     heading = f"{campaign}: the code that no probed node executed in {scenario_count:,} scenarios"
-    return "\n\n".join([heading, *("\n".join(_list_text_lines(*item)) for item in reports.items())])
+    parts = (
+        _list_text_lines(name, report, unavailable_reasons.get(name)) for name, report in reports.items()
+    )
+    return "\n\n".join([heading, *map("\n".join, parts)])
 
 
 def _list_lcov_lines(name: str, report: BuildReport, file: str) -> Iterator[str]:

@@ -130,6 +130,7 @@ def _call_engine(
                 options=task.options,
                 corpus=corpus,
                 coverage_share=COVERAGE_SHARE,
+                campaign=task.campaign,
                 is_first=task.first_part + job.part == 0,
                 known=known,
                 known_reports=known_reports,

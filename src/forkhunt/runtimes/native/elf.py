@@ -41,6 +41,14 @@ class Elf(NamedTuple):
     rpaths: list[str]
     runpaths: list[str]
 
+    def find_code_offset(self, start: int, end: int) -> int | None:
+        """Return the file offset of the addresses from `start` to `end`, if they are in one code section."""
+        for address, offset, size, _, _ in self.segments:
+            if address <= start < address + size:
+                first, last = offset + start - address, offset + end - address
+                return first if any(low <= first and last <= high for low, high in self.code_ranges) else None
+        return None
+
 
 def is_loadable(content: bytes) -> bool:
     """Test whether `content` starts as an executable or a shared library for x86-64."""

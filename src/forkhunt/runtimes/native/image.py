@@ -5,11 +5,14 @@ import fcntl
 import mmap
 import os
 import weakref
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Final, NamedTuple
 
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.memory_files import MFD_ALLOW_SEALING, MFD_EXEC, create_memory_file
 from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
+from forkhunt.runtimes.native.breakpoints import Breakpoints
 from forkhunt.runtimes.native.elf import Elf, is_loadable, parse_elf
 from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.processor import replace_instructions
@@ -49,6 +52,9 @@ class ExecutableImage:
         self.name = name
         # Shared by the `SpinDetector` of each process.
         self.spin_addresses: set[int] = set()
+        self.breakpoints: Breakpoints | None = None
+        # Whether a daemon has had executable memory that is not from a file of the build.
+        self.has_generated_code = False
         self.descriptor = _create_executable_file()
         weakref.finalize(self, os.close, self.descriptor)
         entries = {}
@@ -66,13 +72,37 @@ class ExecutableImage:
                     file.seek(0, os.SEEK_END)
                 entries[path] = offset, len(content), elf
 
+        # The seal leaves this mapping writable, and no client can obtain another.
+        self._writable_memory = mmap.mmap(self.descriptor, 0)
         fcntl.fcntl(self.descriptor, _ADD_SEALS, _SEAL_FUTURE_WRITE | _SEAL_SHRINK)
-        view = memoryview(mmap.mmap(self.descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ))
+        self._private_memory = mmap.mmap(self.descriptor, 0, mmap.MAP_PRIVATE)
+        view = memoryview(self._private_memory).toreadonly()
         self.files = {
             path: ImageFile(offset, view[offset : offset + size], elf)
             for path, (offset, size, elf) in entries.items()
         }
         self.get_program(EXECUTABLE_PATH)
+
+    def create_breakpoints(self, addresses: Sequence[int], offsets: Sequence[int]) -> Breakpoints:
+        """`offsets` locate the `addresses` in the executable's file."""
+        start = self.files[EXECUTABLE_PATH].offset
+        offsets = [start + offset for offset in offsets]
+        # A store copies the page, so that reading the file never shows a breakpoint. Go's protobuf library,
+        # for one, derives its formatting from a hash of the executable.
+        for page in {offset & -PAGE_SIZE for offset in offsets}:
+            self._private_memory[page] = self._private_memory[page]
+        return Breakpoints(self._writable_memory, addresses, offsets)
+
+    @contextmanager
+    def insert_breakpoints(self, breakpoints: Breakpoints) -> Iterator[None]:
+        """No process that starts within the block may outlive it: it can have its own copy of a page."""
+        self.breakpoints = breakpoints
+        try:
+            breakpoints.insert()
+            yield
+        finally:
+            breakpoints.remove()
+            self.breakpoints = None
 
     def get_program(self, path: str) -> tuple[int, Elf]:
         """Return the offset and tables of an executable or its interpreter."""

@@ -12,6 +12,7 @@ from typing import Final, NamedTuple
 
 from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS, Limits
 from forkhunt.model.revision import CURRENT_REVISION, Revision
+from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import (
     ClientError,
@@ -194,6 +195,8 @@ class Process:
         self.call_count, self._next_check_count = 0, _CHECK_INTERVAL
         self._spin_detector = SpinDetector(sandbox, self._image.spin_addresses)
         self._spin_loops: list[SpinLoop] = []
+        # Where the build's executable is loaded, unless this process runs another of its programs.
+        self._executable_base: int | None = None
         if revision >= Revision.SPIN_LOOPS:
             sandbox.on_poll_timeout = self._spin_detector.request_probe
 
@@ -206,9 +209,10 @@ class Process:
             self._descriptors.add(PipeEnd(os.O_WRONLY, sink))
         try:
             entropy = self._random.randbytes(16)
-            load_program(self._sandbox, self._memory, self._image, command, environment, entropy)
+            base = load_program(self._sandbox, self._memory, self._image, command, environment, entropy)
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
+        self._executable_base = base if command[0] == EXECUTABLE_PATH else None
 
     def start_step(self) -> None:
         """Start to count the calls of a new step."""
@@ -269,6 +273,8 @@ class Process:
 
     def close(self) -> None:
         """Kill the process."""
+        if self._executable_base is not None:
+            self._image.has_generated_code |= self._memory.has_generated_code
         self._memory.mappings.close()
         self._sandbox.close()
 
@@ -284,7 +290,7 @@ class Process:
             words[TIME_SLICE] = time_slice
             try:
                 sandbox.resume()
-                is_spinning = frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL and self._park_if_spinning(thread)
+                is_spinning = frame[SIGNAL_INFO_OFFSET] != _SIGSYS and self._pass_hidden_traps(thread)
             except ClientError:
                 self._transfers.replay_log()  # A value can precede a busy loop.
                 raise
@@ -327,19 +333,22 @@ class Process:
                 runnable.append(thread)
                 return
 
-    def _park_if_spinning(self, thread: Thread) -> bool:
-        """Run the interrupted thread to its next trap, or park it in a spin loop and return True."""
-        sandbox = self._sandbox
-        while sandbox.frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL:
-            if (words := self._spin_detector.probe()) is not None:
+    def _pass_hidden_traps(self, thread: Thread) -> bool:
+        """Run past breakpoints and interrupts without a trace. Return whether the thread was parked."""
+        sandbox, breakpoints, base = self._sandbox, self._image.breakpoints, self._executable_base
+        while True:
+            if sandbox.frame[SIGNAL_INFO_OFFSET] != INTERRUPT_SIGNAL:
+                if breakpoints is None or base is None or not breakpoints.handle_trap(sandbox, base):
+                    return False
+                sandbox.resume()
+            elif (words := self._spin_detector.probe()) is not None:
                 self._spin_loops.append(SpinLoop(thread, words))
                 self.call_count += _SPIN_CALL_COUNT
                 charge_work(_SPIN_CALL_COUNT * _SUPERVISED_CALL_WORK)
                 self._reset_cpu_time()
                 return True
-            if sandbox.frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL:
+            elif sandbox.frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL:
                 sandbox.resume()
-        return False
 
     def _fail_call(self, number: int, error: DeniedCallError) -> int:
         """Return the result of an unsupported call, if the description lets it fail."""

@@ -106,14 +106,14 @@ class NativeRuntime:
                 f"build {build.path} is native, but the protocol has no daemon interface; "
                 "describe the daemon in a [daemon] table of the campaign file"
             )
-        self._image = ExecutableImage(content, f"build {build.path}")
+        self.image = ExecutableImage(content, f"build {build.path}")
         self.daemon = daemon
         # Each instance holds three descriptors, and a run can have several hundred instances.
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
     def start(self, seed: int) -> NativeInstance:
-        return NativeInstance(NativeNode(self._image, self.daemon, seed), 2 * self.execution.message_size)
+        return NativeInstance(NativeNode(self.image, self.daemon, seed), 2 * self.execution.message_size)
 
     def restore(self, snapshot: object) -> NativeInstance:
         raise NotImplementedError("native instances have no snapshots; check supports_snapshots")

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
 from typing import Final, NamedTuple, TypeVar
 
+from forkhunt.runtimes import leb128
+
 Item = TypeVar("Item")
 
 HEADER: Final = b"\0asm\1\0\0\0"
@@ -64,12 +66,7 @@ class Reader:
         return self.data[self.offset - 1]
 
     def read_unsigned(self) -> int:
-        value = 0
-        for shift in range(0, 70, 7):
-            byte = self.read_byte()
-            value |= (byte & 0x7F) << shift
-            if byte < 0x80:
-                break
+        value, self.offset = leb128.read_unsigned(self.data, self.offset)
         return value
 
     def read_signed(self) -> int:

@@ -12,7 +12,6 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 import wasmtime
-from filelock import FileLock
 from llvmlite import binding as llvm
 
 from forkhunt.files.atomic_file import write_atomically
@@ -20,15 +19,11 @@ from forkhunt.files.build_settings import read_verified_content
 from forkhunt.files.cache import (
     get_cache_directory,
     get_executable_cache_directory,
-    mark_used,
-    read_cache_entry,
-    trim_cache,
-    write_cache_entry,
 )
-from forkhunt.files.compilation_listener import mark_compilation
 from forkhunt.files.host import check_resource_limits
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.analysis_cache import load_or_create, load_value
 from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.wasm.binary import HEADER
 from forkhunt.runtimes.wasm.rewriter import Instrumentation, ModuleInfo, rewrite_module
@@ -175,39 +170,16 @@ def is_compiled(build: Build) -> bool:
     return (get_cache_directory() / _CACHE_NAME / f"{_compute_cache_key(build, '')}.cwasm").exists()
 
 
-def _load_or_create(path: Path, load: Callable[[Path], Value | None], create: Callable[[], None]) -> Value:
-    """Of the processes that miss the cache together, one calls `create`."""
-    mark_used(path)
-    if (value := load(path)) is not None:
-        return value
-    with mark_compilation(), FileLock(path.with_suffix(".lock")):
-        if (value := load(path)) is not None:
-            return value
-        trim_cache()
-        create()
-        if (value := load(path)) is not None:
-            return value
-    raise OSError(f"cache file {path} differs from the content that was just written")
-
-
 def load_module(build: Build, variant: str, instrument: Callable[[], Instrumentation]) -> CompiledModule:
     """Return the compiled `build`. `variant` is the cache key of what `instrument` returns."""
     check_resource_limits()
     path = _get_cache_path(build, variant, "cwasm")
-    return _load_or_create(path, _load_cached, lambda: _compile_build(build, path, instrument()))
+    return load_or_create(path, _load_cached, lambda: _compile_build(build, path, instrument()))
 
 
 def load_analysis(
     build: Build, result_type: type[Value], analyze: Callable[[bytes], Value], variant: str = ""
 ) -> Value:
     """Return what `analyze` makes of the content of `build`. The key is `result_type` and `variant`."""
-
-    def load(path: Path) -> Value | None:
-        payload = read_cache_entry(path)
-        return None if payload is None else msgspec.msgpack.decode(payload, type=result_type)
-
-    def create() -> None:
-        write_cache_entry(path, msgspec.msgpack.encode(analyze(read_build(build))))
-
     path = _get_cache_path(build, f"{result_type.__name__} {variant}", "analysis")
-    return _load_or_create(path, load, create)
+    return load_value(path, result_type, lambda: analyze(read_build(build)))

@@ -9,13 +9,13 @@ import wasmtime
 from wasmtime import _ffi as ffi
 
 from forkhunt.model.abi import OUTBOX_CAPACITY
+from forkhunt.runtimes.debug_info.symbols import is_runtime_function
 from forkhunt.runtimes.interface import HostLimitError
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.compiler import describe_error
 from forkhunt.runtimes.wasm.locations import SourceMap
 from forkhunt.runtimes.wasm.slot import Slot
 from forkhunt.runtimes.wasm.stack import WASM_STACK_SIZE
-from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 # wasmtime records 20 frames, and each has a line for every function that is inlined in it.
 _BACKTRACE_LINE_LIMIT: Final = 32

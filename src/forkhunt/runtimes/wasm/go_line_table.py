@@ -1,96 +1,24 @@
-"""Read inlining chains from the pclntab of Go 1.20 or later, whose WebAssembly output has no DWARF.
+"""Read inlining chains from the pclntab of a Go module, which has no DWARF.
 
-The layouts are those of runtime/symtab.go, runtime2.go and symtabinl.go. A program counter does not count
-bytes: it rises at each resume point, call and inlining boundary, and has the line of its last instruction
+A program counter does not count bytes:
+it rises at each resume point, call and inlining boundary, and has the line of its last instruction
 (cmd/internal/obj/wasm/wasmobj.go). So the line of a branch or call is exact, and any other instruction gets
 the line of the next branch or call.
 """
 
-import struct
 from collections.abc import Iterator
 from typing import Final
 
+from forkhunt.runtimes.debug_info.go_table import GoFunction, GoTable, find_go_table
+from forkhunt.runtimes.debug_info.symbols import Frames
 from forkhunt.runtimes.wasm import binary
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.binary import Body, Reader, Section
 from forkhunt.runtimes.wasm.decoder import list_instructions
 from forkhunt.runtimes.wasm.rewriter import Module, read_data_segment
-from forkhunt.runtimes.wasm.symbols import Frames, Location, shorten_go_name
 
-# The magic number, padding, the size of an instruction, and the size of a pointer.
-_HEADER: Final = b"\xf1\xff\xff\xff\0\0\1\x08"
-# Indexes of the words of `moduledata`.
-_TEXT_WORD: Final = 22
-_FUNCTION_DATA_WORD: Final = 40
-_FUNCTION: Final = struct.Struct("<Ii12xIIII7xB")
-_INLINED_CALL: Final = struct.Struct("<4xii4x")
-_INLINE_INDEX_TABLE: Final = 2
-_INLINE_TREE: Final = 3
-_ABSENT: Final = 0xFFFFFFFF
 _FIRST_FUNCTION: Final = 0x1000
 _COUNTER_LIMIT: Final = 1 << 16
-_INLINING_LIMIT: Final = 1000
-
-
-class _LineTable:
-    def __init__(self, memory: bytes, header: int, module_data: int) -> None:
-        self.memory = memory
-        self.function_count, _, _, *offsets = struct.unpack_from("<8Q", memory, header + len(_HEADER))
-        self.names, self.units, self.files, self.values, self.functions = (header + item for item in offsets)
-        words = struct.unpack_from(f"<{_FUNCTION_DATA_WORD + 1}Q", memory, module_data)
-        self.text, self.function_data = words[_TEXT_WORD], words[_FUNCTION_DATA_WORD]
-
-    def read_word(self, address: int) -> int:
-        return int.from_bytes(self.memory[address : address + 4], "little")
-
-    def read_string(self, address: int) -> str:
-        return self.memory[address : self.memory.index(0, address)].decode(errors="replace")
-
-    def read_values(self, offset: int) -> list[int]:
-        """Return the value at each program counter."""
-        reader, value = Reader(self.memory, self.values + offset), -1
-        values: list[int] = []
-        while offset and ((delta := reader.read_unsigned()) or not values) and len(values) < _COUNTER_LIMIT:
-            value += ~(delta >> 1) if delta & 1 else delta >> 1
-            values += [value] * min(reader.read_unsigned(), _COUNTER_LIMIT)
-        return values
-
-
-class _Function:
-    def __init__(self, table: _LineTable, index: int) -> None:
-        self._table = table
-        address = table.functions + table.read_word(table.functions + 8 * index + 4)
-        entry, self._name, files, lines, table_count, self._unit, data_count = _FUNCTION.unpack_from(
-            table.memory, address
-        )
-        # Before Go 1.25, an entry is a whole program counter.
-        entry += table.text
-        self.entry: int = entry >> 16 if entry >= _FIRST_FUNCTION << 16 else entry
-        self._files, self._lines = table.read_values(files), table.read_values(lines)
-        self.counter_count = min(len(self._files), len(self._lines))
-        tables = address + _FUNCTION.size
-        tree = table.read_word(tables + 4 * (table_count + _INLINE_TREE))
-        self._tree = table.function_data + tree
-        self._inline_indexes: list[int] = []
-        if table_count > _INLINE_INDEX_TABLE and data_count > _INLINE_TREE and tree != _ABSENT:
-            self._inline_indexes = table.read_values(table.read_word(tables + 4 * _INLINE_INDEX_TABLE))
-
-    def _create_location(self, name: int, counter: int) -> Location:
-        table = self._table
-        file_offset = table.read_word(table.units + 4 * (self._unit + self._files[counter]))
-        file = None if file_offset == _ABSENT else table.read_string(table.files + file_offset)
-        function = shorten_go_name(table.read_string(table.names + name))
-        return Location(function, file, self._lines[counter])
-
-    def list_frames(self, counter: int) -> Frames:
-        frames: list[Location] = []
-        indexes = self._inline_indexes
-        while counter < len(indexes) and indexes[counter] >= 0 and len(frames) < _INLINING_LIMIT:
-            address = self._tree + _INLINED_CALL.size * indexes[counter]
-            name, parent_counter = _INLINED_CALL.unpack_from(self._table.memory, address)
-            frames.append(self._create_location(name, counter))
-            counter = parent_counter
-        return (*frames, self._create_location(self._name, counter))
 
 
 def _split_body(section: bytes, body: Body, counter_count: int) -> Iterator[tuple[list[int], int, int]]:
@@ -115,7 +43,9 @@ def _split_body(section: bytes, body: Body, counter_count: int) -> Iterator[tupl
         yield offsets[first:index], counters[0], last_counter
 
 
-def _assign_counters(section: bytes, body: Body, function: _Function) -> Iterator[tuple[int, int]]:
+def _assign_counters(
+    section: bytes, body: Body, function: GoFunction, function_entry: int
+) -> Iterator[tuple[int, int]]:
     """Yield the offset and program counter of each instruction. A call stores its return address."""
     for offsets, first_counter, counter in _split_body(section, body, function.counter_count):
         for offset in reversed(offsets):
@@ -124,22 +54,16 @@ def _assign_counters(section: bytes, body: Body, function: _Function) -> Iterato
                 counter = max(first_counter, counter - 1)
             elif section[offset] == code.I64_CONST:
                 entry, return_counter = divmod(Reader(section, offset + 1).read_signed(), _COUNTER_LIMIT)
-                if entry == function.entry and first_counter < return_counter <= counter + 2:
+                if entry == function_entry and first_counter < return_counter <= counter + 2:
                     counter = return_counter - 1
 
 
-def _find_table(module: Module) -> _LineTable | None:
+def _find_table(module: Module) -> GoTable | None:
     memory = bytearray()
     for address, data in binary.read_vector(module.sections[Section.DATA], read_data_segment):
         memory += bytes(max(0, address - len(memory)))
         memory[address : address + len(data)] = data
-    header = -1
-    while (header := memory.find(_HEADER, header + 1)) >= 0:
-        # `moduledata` starts with pointers to the header and to the function names.
-        names = header + int.from_bytes(memory[header + 32 : header + 40], "little")
-        if (module_data := memory.find(header.to_bytes(8, "little") + names.to_bytes(8, "little"))) >= 0:
-            return _LineTable(bytes(memory) + bytes(_FUNCTION.size), header, module_data)
-    return None
+    return find_go_table(memory)
 
 
 def is_go_module(module: Module) -> bool:
@@ -161,13 +85,16 @@ def read_go_lines(module: Module, bodies: list[Body]) -> Iterator[tuple[int, Fra
         return
     section = module.sections[Section.CODE]
     for index in range(min(table.function_count, len(bodies))):
-        function = _Function(table, index)
+        function = GoFunction(table, index, _COUNTER_LIMIT)
         if not function.counter_count:
             continue
-        body = bodies[function.entry - _FIRST_FUNCTION]
+        entry = table.read_entry(index)
+        # Before Go 1.25, an entry is a whole program counter.
+        entry = entry >> 16 if entry >= _FIRST_FUNCTION << 16 else entry
+        body = bodies[entry - _FIRST_FUNCTION]
         yield body.start, function.list_frames(0)
         previous_counter = 0
-        for offset, counter in sorted(_assign_counters(section, body, function)):
+        for offset, counter in sorted(_assign_counters(section, body, function, entry)):
             if counter != previous_counter:
                 yield offset, function.list_frames(counter)
             previous_counter = counter

@@ -13,12 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.debug_info.symbols import is_runtime_function
 from forkhunt.runtimes.wasm import binary, layout, wasi
 from forkhunt.runtimes.wasm import templates as code
 from forkhunt.runtimes.wasm.binary import FunctionType, Reader, Section, encode_integer, encode_sized
 from forkhunt.runtimes.wasm.bodies import LONG_TYPE_MESSAGE, REF_NULL_TYPE, TableWriteError, rewrite_bodies
 from forkhunt.runtimes.wasm.decoder import skip_instruction
-from forkhunt.runtimes.wasm.symbols import is_runtime_function
 
 _TABLE_ELEMENT_LIMIT: Final = 1 << 20
 # `Module.validate` accepts these in place of an import's kind, even if the feature is disabled.

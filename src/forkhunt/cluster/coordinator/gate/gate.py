@@ -86,6 +86,7 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         coverage={
             client: history.summarize(campaign.statistics.scenario_count)
             for client, history in sorted(campaign.coverage.items())
+            if history.total.executed
         },
     )
     if saved:

@@ -102,9 +102,15 @@ def describe_coverage(campaign: CampaignState, client: str | None) -> CampaignCo
     details = {
         name: CoverageDetail(history.summarize(scenario_count), history.total.executed)
         for name, history in campaign.coverage.items()
+        if history.total.executed
     }
     names = [name for name in sorted(campaign.spec.build_set.builds) if client in (None, name)]
-    return CampaignCoverage(scenario_count, {name: details.get(name) for name in names})
+    reasons = {
+        name: history.total.unavailable_reason
+        for name, history in campaign.coverage.items()
+        if name in names and name not in details
+    }
+    return CampaignCoverage(scenario_count, {name: details.get(name) for name in names}, reasons)
 
 
 def list_findings(

@@ -29,6 +29,7 @@ class CoverageHistory(Struct):
             self.total.executed | gain.executed,
             max(self.total.line_count, gain.line_count),
             max(self.total.function_count, gain.function_count),
+            max(self.total.unavailable_reason, gain.unavailable_reason),
         )
 
     def _remove_gain(self, scenario_count: int, code: CodeSet) -> bool:

@@ -52,7 +52,7 @@ class Memory:
         # The sorted starts and ends of the mapped ranges: an odd insertion point is inside one.
         self._bounds: list[int] = []
         self._break = _HEAP_START
-        self._traps_cpuid = False
+        self._traps_cpuid = self.has_generated_code = False
         self.mappings = Mappings(sandbox)
         # A mapped page has _IMAGE_PAGE if it shows a file of the build, or _SHARED_ANONYMOUS_PAGE.
         self._page_kinds = PageFlags()
@@ -95,6 +95,7 @@ class Memory:
 
     def _trap_cpuid(self) -> None:
         """Cover code that was not scanned. That slows each context switch, so it starts only when needed."""
+        self.has_generated_code = True
         if not self._traps_cpuid and has_cpuid_faulting():
             self._traps_cpuid = True
             self._sandbox.queue_host_call(("arch_prctl", ARCH_SET_CPUID, 0))

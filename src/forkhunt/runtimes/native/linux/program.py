@@ -49,8 +49,11 @@ def load_program(
     command: Sequence[str],
     environment: Mapping[str, str],
     entropy: bytes,
-) -> None:
-    """Prepare the main thread of the executable `command[0]`. `entropy` is the 16 bytes of AT_RANDOM."""
+) -> int:
+    """Prepare the main thread of the executable `command[0]`, and return the base at which it is loaded.
+
+    `entropy` is the 16 bytes of AT_RANDOM.
+    """
     memory.map_range(CLIENT_END - STACK_SIZE, CLIENT_END, READ_WRITE)
     memory.map_range(CLIENT_END - STACK_SIZE - _STACK_GUARD_SIZE, CLIENT_END - STACK_SIZE, 0)
     image_offset, elf = image.get_program(command[0])
@@ -97,3 +100,4 @@ def load_program(
     for index in range(len(registers)):
         registers[index] = 0
     registers[RIP], registers[RSP], registers[FLAGS] = entry & (1 << 63) - 1, stack_address, _INITIAL_FLAGS
+    return base

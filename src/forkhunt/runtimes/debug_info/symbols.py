@@ -42,7 +42,7 @@ _RUNTIME_NAME: Final = re.compile(
 _GO_PACKAGES: Final = (
     "bufio|bytes|cmp|compress|container|context|crypto|encoding|errors|fmt|hash|internal|io|iter|log|maps|math"
     "|net|os|path|reflect|regexp|runtime|slices|sort|strconv|strings|sync|syscall|text|time|unicode|unique|vendor"
-    "|weak"
+    "|weak|archive|database|debug|embed|expvar|flag|go|html|image|index|mime|plugin|testing"
 )
 _LIBRARY_NAME: Final = re.compile(
     rf"({_GO_PACKAGES})(_\w+)?\.|(go_buildid|_initialize)$|\.L|_ZN\d+_\$LT\$(core|alloc|std)\.\."
@@ -54,9 +54,11 @@ _LIBRARY_FILE: Final = (
 # A client's directories can have the names of a toolchain's. So each pair has a pattern that gives the
 # toolchain's root from one of its files, and a pattern for the library files under that root.
 _TOOLCHAIN_LAYOUTS: Final = (
-    (re.compile(r"(.*/src/|)runtime/rt0_\w+_wasm\.s$"), rf"({_GO_PACKAGES})/"),
+    (re.compile(r"(.*/src/|)runtime/rt0_\w+_(wasm|amd64)\.s$"), rf"({_GO_PACKAGES})/"),
     (
-        re.compile(r"(.*/|)lib/(libc/(musl|wasi|include)/|libcxx/|compiler_rt.*\.zig$|std/start\.zig$)"),
+        re.compile(
+            r"(.*/|)lib/(libc/(musl|wasi|glibc|include)/|libcxx/|compiler_rt.*\.zig$|std/start\.zig$)"
+        ),
         r"lib/(libc|libcxx|std|c|include|compiler_rt)(/|\.zig$)",
     ),
 )

@@ -1,4 +1,4 @@
-"""Read inlining chains from DWARF. Addresses are offsets in the content of the code section."""
+"""Read inlining chains from DWARF. A module's addresses are offsets in the content of its code section."""
 
 import inspect
 import io
@@ -12,7 +12,7 @@ from elftools.dwarf.descriptions import describe_form_class
 from elftools.dwarf.dwarfinfo import DebugSectionDescriptor, DwarfConfig, DWARFInfo
 from elftools.dwarf.ranges import BaseAddressEntry
 
-from forkhunt.runtimes.wasm.symbols import Frames, Location, shorten_symbol
+from forkhunt.runtimes.debug_info.symbols import Frames, Location, shorten_symbol
 
 _FUNCTION_TAGS: Final = ("DW_TAG_subprogram", "DW_TAG_inlined_subroutine")
 # The linker moves the code that it discards to one of the last two addresses.
@@ -21,8 +21,8 @@ _DISCARDED_ADDRESS: Final = 0xFFFFFFFE
 _UNNAMED_SCOPE: Final[tuple[str, Frames]] = ("", ())
 
 
-def _open_dwarf(sections: Mapping[str, bytes]) -> Any:
-    arguments: dict[str, Any] = {"config": DwarfConfig(True, "x86", 4)}
+def _open_dwarf(sections: Mapping[str, bytes], address_size: int) -> Any:
+    arguments: dict[str, Any] = {"config": DwarfConfig(True, "x86", address_size)}
     for parameter in inspect.signature(DWARFInfo).parameters.keys() - arguments.keys():
         name = f".{parameter.removesuffix('_sec')}"
         content = sections.get(name)
@@ -134,12 +134,12 @@ class _Unit:
                 yield start, end, callers
 
 
-def read_dwarf_lines(sections: Mapping[str, bytes]) -> Iterator[tuple[int, Frames]]:
+def read_dwarf_lines(sections: Mapping[str, bytes], *, address_size: int) -> Iterator[tuple[int, Frames]]:
     """Yield each offset at which the chain changes; a later pair overrides an earlier one.
 
     The name of a function is empty if only the name section has it.
     """
-    dwarf = _open_dwarf(sections)
+    dwarf = _open_dwarf(sections, address_size)
     names: dict[int, str] = {}
     units = [unit for unit in dwarf.iter_CUs() if "DW_AT_stmt_list" in unit.get_top_DIE().attributes]
     ranges = [item for unit in units for item in _Unit(dwarf, unit, names).read_lines()]

@@ -1,0 +1,1 @@
+"""Reads the source locations of code, for every runtime."""

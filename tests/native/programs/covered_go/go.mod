@@ -1,0 +1,3 @@
+module example.test/covered
+
+go 1.24
