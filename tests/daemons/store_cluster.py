@@ -78,7 +78,7 @@ class StoreCluster:
         campaign, builds = load_campaign(self.campaign_path)
         return create_simulator(load_protocol(campaign.protocol), builds)
 
-    def run(self, *rules, node_count=1, heights=8):
+    def run(self, *rules, node_count=1, heights=8, genesis=None):
         self.scenario = Scenario(
             version=1,
             protocol="daemon",
@@ -86,6 +86,7 @@ class StoreCluster:
             stakes=(1,) * node_count,
             heights=heights,
             rules=rules,
+            genesis=genesis,
             crash_model="ext4",
         )
         self.log = []

@@ -15,6 +15,7 @@ from forkhunt.model.requests import Request
 from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, format_scenario
 from forkhunt.model.templates import expand_template
+from forkhunt.protocols.daemon.plugin import DaemonGenesis
 
 ECHO = "echo = { port = 80, path = '/echo/', body = '$past' }\n"
 
@@ -44,6 +45,15 @@ def test_requests_run_concurrently_and_after_their_delay(store):
     replies = [(event.name, event.time_ms) for event in result.events if event.name.startswith("reply.")]
     assert [name for name, _ in replies] == ["reply.clear", "reply.put", "reply.delete"]
     assert 5100 <= replies[-1][1] < 5110
+
+
+def test_slow_sync_delays_only_the_request_that_waits_for_it(store):
+    store.write_campaign(requests="echo = { port = 80, path = '/echo/', body = '' }")
+    result = store.run(send_request("put"), send_request("echo", 110), genesis=DaemonGenesis(sync_us=50_000))
+    replies = [
+        (event.name, event.time_ms // 10) for event in result.events if event.name.startswith("reply.")
+    ]
+    assert replies[:2] == [("reply.echo", 11), ("reply.put", 15)]
 
 
 def test_capture_comes_from_before_or_from_an_earlier_reply(store):

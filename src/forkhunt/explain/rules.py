@@ -44,6 +44,8 @@ def format_cluster(formatter: Formatter, descriptions: Mapping[str, Description]
         lines.append(f"network: {format_payload(scenario.network)}")
     if descriptions:
         lines += format_variants(scenario, descriptions)
+        if scenario.genesis and scenario.genesis.sync_us:
+            lines.append(f"each sync takes {scenario.genesis.sync_us} µs")
     elif scenario.genesis is not None and (genesis := format_payload(scenario.genesis)) != "{}":
         lines.append(f"genesis: {genesis}")
     return lines

@@ -18,7 +18,7 @@ from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.symptom import StallReason
 from forkhunt.model.triggers import Trigger
-from forkhunt.model.violation import EQUIVOCATION, NO_HEIGHT, Violation
+from forkhunt.model.violation import EQUIVOCATION, LOST_WRITE, NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
@@ -163,10 +163,11 @@ def format_broken_rule(rule: str, variant: str) -> str:
 def format_violation(violation: Violation) -> str:
     """Say which node broke which rule, and how."""
     height = f"at height {violation.height}," if violation.height != NO_HEIGHT else "in"
+    action = f"{format_broken_rule(violation.rule, violation.variant)} {height} round {violation.round}"
+    action = "has lost an acknowledged write" if violation.rule == LOST_WRITE else action
     others = " or ".join(violation.other_suspects)
     return (
-        f"{violation.client} {format_broken_rule(violation.rule, violation.variant)} {height} round "
-        f"{violation.round} on node {violation.node}, at {violation.time_ms} ms: {violation.detail}"
+        f"{violation.client} {action} on node {violation.node}, at {violation.time_ms} ms: {violation.detail}"
     ) + f" (the fault can also be in {others})" * bool(others)
 
 

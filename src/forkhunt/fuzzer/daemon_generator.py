@@ -14,7 +14,7 @@ from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.result import RunResult
 
-# A run of one node costs a tenth of an ordinary one.
+# A run of one node costs a quarter of an ordinary one.
 _SINGLE_NODE_PROBABILITY: Final = 0.3
 
 
@@ -50,7 +50,12 @@ class DaemonGenerator:
             if random.random() < tuning.OCCASIONAL_PROBABILITY:
                 return self._faults.add_requests(requests)
             # Earlier faults make requests fail and runs longer, so half of these have none of them.
-            return random.choice((self._faults, self._first_faults)).add_request_crash()
+            faults = random.choice((self._faults, self._first_faults))
+            if random.random() < (
+                tuning.EVEN_PROBABILITY if self._is_single_node else tuning.OCCASIONAL_PROBABILITY
+            ):
+                return faults.add_power_loss_at_reply(requests)
+            return faults.add_request_crash()
         if self._has_rounds and random.random() < tuning.EVEN_PROBABILITY:
             return self._faults.add_earlier_crash()
         # Planned rounds already change the quorum.
@@ -99,7 +104,7 @@ class DaemonGenerator:
     def _start_single_node(self) -> Scenario:
         """A single node is its own quorum, so no other node's disk can make up for a late sync."""
         random, protocol = self._random, self._protocol
-        self._remaining_count = random.randint(5, 15)
+        self._remaining_count = random.randint(3, 7)
         scenario = create_cluster(random, protocol, 1, 3)
         scenario = structs.replace(scenario, clients=(random.choice(self._generator.names),), stakes=(1,))
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))

@@ -21,7 +21,7 @@ from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, REQUEST_PREFIX, Da
 from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.requests import get_request
-from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit, add_rules
+from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit
 from forkhunt.simulator.result import RunResult
 
 # Counters and random names, and the characters that a glob interprets.
@@ -127,7 +127,7 @@ class EventFaultGenerator:
         return effects
 
     def add_request_crash(self) -> Scenario:
-        """Crash a node, or all, at a request, at its reply, or at one of the operations that it causes."""
+        """Crash a node at a request, at its reply, or at one of the operations that it causes."""
         random = self._random
         if not (effects := self._list_request_effects()):
             return self.add_crash()
@@ -135,15 +135,24 @@ class EventFaultGenerator:
         kinds = Counter(_get_kind(events[0]) for events in effects.values())
         weights = [kinds[_get_kind(events[0])] ** -0.5 for events in effects.values()]
         event = random.choice(random.choices(list(effects.values()), weights)[0])
-        # At a reply, a daemon has promised the most, and can have made the least durable.
-        replies = [item for items in effects.values() for item in items if item.name.startswith(REPLY_PREFIX)]
-        if replies and random.randrange(4) == 0:
-            event = random.choice(_choose_group(random, replies, _get_kind))
-        scenario = self._add_crash_at(event)
-        others = sort_nodes(set(range(len(scenario.clients))) - {event.node})
-        if others and random.random() < (1 / 2 if event.name.startswith(REPLY_PREFIX) else 1 / 8):
-            return add_rules(scenario, [self._create_crash(Match(time_ms=event.time_ms + 1), others, 1)])
-        return scenario
+        return self._add_crash_at(event)
+
+    def add_power_loss_at_reply(self, generator: RequestGenerator) -> Scenario:
+        """Cut the power of a node, and often of all, just as it acknowledges a write that has a check."""
+        random = self._random
+        names = {
+            REPLY_PREFIX + request.request
+            for request in map(get_request, self._scenario.rules)
+            if request and generator.templates[request.request].check is not None
+        }
+        if not (replies := [event for event in self._events if event.name in names]):
+            return self.add_request_crash()
+        event = random.choice(_choose_group(random, replies, _get_kind))
+        crashes = [Crash(at=create_match(self._events, event), nodes=(event.node,), down_ms=1)]
+        others = sort_nodes(set(range(len(self._scenario.clients))) - {event.node})
+        if others and random.randrange(4):
+            crashes.append(Crash(at=Match(time_ms=event.time_ms + 1), nodes=others, down_ms=1))
+        return self._finish(event, (*self._scenario.rules, *crashes))
 
     def add_requests(self, generator: RequestGenerator) -> Scenario:
         """Send requests at an event, such as an election, a snapshot or a step of a recovery."""

@@ -14,6 +14,8 @@ from forkhunt.model.scenario import Match, Scenario, Submit, add_rules, replace_
 # The mean time between the requests of a burst, on the daemon's clock. A write takes two or three latencies,
 # so the first gaps make requests concurrent, and the last make them sequential.
 _GAPS_MS: Final = (0, 20, 150, 150, 400)
+# Long enough for a daemon to answer a request during a sync, and for Go to run other goroutines.
+_SYNC_TIMES_US: Final = (400, 400, 3000)
 _BURST_SIZES: Final = (2, 4, 6, 8, 12, 20)
 _MIX_SIZES: Final = (2, 3, 3, 4, 4, 6, 10)
 
@@ -93,8 +95,11 @@ class RequestGenerator:
         return structs.replace(add_rules(scenario, rules), heights=scenario.heights + write_count)
 
     def add_workload(self, scenario: Scenario) -> Scenario:
-        """Return `scenario` with a few bursts of one mix of requests, and more heights for their writes."""
+        """Return `scenario` with bursts of requests, heights for their writes, and often a slow disk."""
         random, mix, pinned = self._random, self._choose_mix(), self._pin_variables()
+        if scenario.genesis is not None and random.random() < tuning.EVEN_PROBABILITY:
+            genesis = structs.replace(scenario.genesis, sync_us=random.choice(_SYNC_TIMES_US))
+            scenario = structs.replace(scenario, genesis=genesis)
         for _ in range(random.choice((1, 1, 2, 3))):
             height = random.randint(
                 min(2, scenario.heights), max(scenario.heights - 1, min(2, scenario.heights))
@@ -102,6 +107,8 @@ class RequestGenerator:
             # A single node sends no message.
             at = Match(height) if len(scenario.clients) > 1 else Match(1, type="finalize")
             scenario = self._add_burst(scenario, at, mix, pinned, random.choice(_BURST_SIZES))
+            if random.random() < tuning.EVEN_PROBABILITY:
+                mix = self._choose_mix()
         return scenario
 
     def add_requests(self, scenario: Scenario, at: Match) -> Scenario:

@@ -52,6 +52,7 @@ class StartPayload(Struct, omit_defaults=True):
     triggers: tuple[EventTrigger, ...] = ()
     variant: int = 0
     revision: Revision | None = None
+    sync_us: int = 0
 
     def get_revision(self) -> Revision:
         """Return the revision with which the nodes run."""

@@ -2,10 +2,10 @@
 
 from collections.abc import Iterator, Sequence
 from random import Random
-from typing import Final
+from typing import Annotated, Final
 
 import msgspec
-from msgspec import structs
+from msgspec import Meta, structs
 
 from forkhunt.model import segment
 from forkhunt.model.description import MAX_VARIANTS
@@ -58,9 +58,13 @@ def _format_vote_value(vote: bytes) -> str:
 
 
 class DaemonGenesis(Record):
-    """`variant` is an index into the description's `variants`, modulo their number."""
+    """`variant` is an index into the description's `variants`, modulo their number.
+
+    A sync takes `sync_us` microseconds. With 0, each instance draws a short time.
+    """
 
     variant: Count = 0
+    sync_us: Annotated[int, Meta(ge=0, le=10_000_000)] = 0
 
 
 class DescribedProtocol(Protocol):
@@ -113,8 +117,12 @@ class DescribedProtocol(Protocol):
     def encode_genesis(self, scenario: Scenario) -> bytes:
         nodes = self.list_node_variables(scenario)
         triggers = dict.fromkeys(filter(None, (get_trigger(rule.at) for rule in scenario.rules)))
-        variant = scenario.genesis.variant if scenario.genesis else 0
-        return msgspec.json.encode(segment.StartPayload(scenario.heights, nodes, tuple(triggers), variant))
+        genesis = scenario.genesis or DaemonGenesis()
+        return msgspec.json.encode(
+            segment.StartPayload(
+                scenario.heights, nodes, tuple(triggers), genesis.variant, sync_us=genesis.sync_us
+            )
+        )
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> DaemonGenesis:
         return DaemonGenesis(random.randrange(MAX_VARIANTS))
@@ -123,6 +131,8 @@ class DescribedProtocol(Protocol):
         # Each attempt costs a run, and few descriptions have more variants than these.
         for variant in range(min(scenario.genesis.variant if scenario.genesis else 0, 4)):
             yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, variant=variant))
+        if scenario.genesis and scenario.genesis.sync_us:
+            yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, sync_us=0))
         yield from simplify_requests(scenario)
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:

@@ -58,7 +58,11 @@ class Ethereum(DescribedBftProtocol):
     def generate_genesis(self, random: Random, scenario: Scenario) -> EthereumGenesis:
         [limit] = random.choices(list(_VALIDATOR_LIMIT_WEIGHTS), list(_VALIDATOR_LIMIT_WEIGHTS.values()))
         variant = super().generate_genesis(random, scenario).variant
-        return EthereumGenesis(variant, random.randint(MIN_VALIDATOR_COUNT, limit), random.getrandbits(16))
+        return EthereumGenesis(
+            variant,
+            validator_count=random.randint(MIN_VALIDATOR_COUNT, limit),
+            randao_seed=random.getrandbits(16),
+        )
 
     def generate_transactions(self, random: Random, scenario: Scenario) -> Scenario:
         return scenario

@@ -92,6 +92,7 @@ class DescribedDaemon(Daemon):
             ),
             triggers=decoded.triggers,
             revision=decoded.get_revision(),
+            sync_us=decoded.sync_us,
             limits=description.limits,
             failing_calls=description.failing_calls,
             disks=tuple(map(expand, description.disks)),

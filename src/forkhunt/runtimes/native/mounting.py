@@ -30,7 +30,7 @@ def mount_volume(
 ) -> Volume:
     """Return the volume on the ABI files `saved_files`. An ext4 disk is never without its one file."""
     volume = Ext4Volume(outbox) if VOLUME_FILE in saved_files else WeakVolume(daemon, outbox)
-    volume.revision = launch.revision
+    volume.revision, volume.sync_latency_ns = launch.revision, 1000 * launch.sync_us
     for path in sorted(launch.disks):
         volume.add_disk(path)
     for path, file in system_files.items():

@@ -35,6 +35,8 @@ class Volume(ABC):
         self.time_ms = 0
         self._initial_inodes = count(_FIRST_INITIAL_INODE)
         self.revision: Revision = CURRENT_REVISION
+        # Unless 0, it replaces the latency that a process draws.
+        self.sync_latency_ns = 0
         # A crash model can count its operations, and then has the count at the start of the ending sync.
         self._operation_count = 0
         self._sync_start_count: int | None = None

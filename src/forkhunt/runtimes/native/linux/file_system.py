@@ -45,7 +45,7 @@ class FileSystem:
         self._descriptors = descriptors
         self._transfers = transfers
         self._volume = volume
-        self._sync_latency_ns = sync_latency_ns
+        self._sync_latency_ns = volume.sync_latency_ns or sync_latency_ns
 
     def _get_file(self, number: int, excluded_mode: int = -1, error_code: int = errno.ESPIPE) -> OpenFile:
         description = self._descriptors.get_typed(number, OpenFile, error_code)
