@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import signal
 import tempfile
 import zipfile
 from collections.abc import Callable
@@ -142,8 +143,49 @@ def test_other_builds_tell_a_fix_from_a_client_that_stops(
     run_json, simulated, value, diverged, reached_state
 ):
     Path("right.wasm").write_bytes(create_stub(value))
-    result = run_json("replay a.bundle --builds campaign.toml")
-    assert (result["diverged"], result.get("reached_state")) == (diverged, reached_state)
+    # Other processes would lack the patch of the rule monitor.
+    result = run_json("replay a.bundle --builds campaign.toml --jobs 1")
+    assert (result["diverged"], result.get("reached_state")) == (diverged, reached_state), result
+
+
+@pytest.mark.parametrize(
+    ("value", "exit_code", "status"),
+    [(0xAA, 0, "fixed"), (0xCC, 1, "reproduces"), (None, 125, "inconclusive")],
+)
+def test_expect_gives_each_result_its_exit_code(run_json, simulated, value, exit_code, status):
+    Path("next.wasm").write_bytes(create_stub(value, log=b"next"))
+    assert (
+        run_json("replay a.bundle --build right=next.wasm --expect fixed --jobs 1", exit_code)["fix"]
+        == status
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("--build other=left.wasm", "--build other: expected one of the names left, right"),
+        ("--build left.wasm", "expected NAME=FILE"),
+        ("--builds campaign.toml --culprit other", "--culprit other: expected one of the names"),
+        ("--builds campaign.toml --timeout soon", "invalid duration 'soon'"),
+    ],
+)
+def test_invalid_options_of_a_fix_test_are_named(run_json, simulated, options, expected):
+    assert expected in run_json(f"replay a.bundle {options}", 2)["error"]
+
+
+def test_direct_result_precedes_a_test_that_times_out(simulated, monkeypatch, capsys):
+    outputs = []
+
+    def wait_forever(*_):
+        outputs.append(capsys.readouterr().out)
+        signal.pause()
+
+    monkeypatch.setattr("forkhunt.triage.verification.replay.verify_fix", wait_forever)
+    Path("right.wasm").write_bytes(create_stub(0xAA))
+    arguments = "replay a.bundle --builds campaign.toml --timeout 5s --expect fixed"
+    assert run_command(arguments.split()) == 125
+    assert "Reproduced in 0 of 1 replays." in outputs[0]
+    assert "Inconclusive: the test did not finish within 5s." in capsys.readouterr().out
 
 
 def test_log_shows_one_node_and_cannot_control_the_terminal(run_text, simulated):

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster
+from fix_harness import verify_report
 from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
@@ -14,20 +15,15 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.explain.analysis import TextSection, explain_bundle, format_explanation
 from forkhunt.explain.diagram import MAX_LANE_COUNT, create_lanes, create_rows
-from forkhunt.explain.replay import format_fix_reasons
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.explain.timeline import TimelineRecorder
 from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario import Inject, Match
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
-from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.replay.opened_bundle import open_bundle
-from forkhunt.triage.unit_result import observe_task
-from forkhunt.triage.verification.fix_verification import FixVerifier
 
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
@@ -305,7 +301,26 @@ def test_fixed_builds_reach_the_state_that_mattered(run_text, simulate, clean_bu
     arguments = "replay", simulate(read_witness(bug)), "--builds", clean_builds / "campaign.toml", "--json"
     result = json.loads(run_text(*arguments))
     assert (result["diverged"], result["reached_state"]) == (False, True)
-    assert "the new build does not" in result["evidence"]
+    assert "every new build reaches that step" in result["evidence"]
+
+
+@pytest.mark.parametrize("is_fixed", [True, False])
+def test_test_of_a_fix_has_one_result_on_any_number_of_processes(
+    run_text, simulate, build_clients, monkeypatch, is_fixed
+):
+    monkeypatch.setattr("forkhunt.triage.verification.parallel._SERIAL_DURATION_S", 0)
+    bugs, patches = ["flush-recaches-closed-account"], Path(__file__).parents[1] / "history" / "patches"
+    bundle_path = simulate(
+        (patches / "timed-witness.toml").read_text(), build_clients(bugs) / "campaign.toml"
+    )
+    shifted = build_clients([] if is_fixed else bugs, patches=[patches / "shifts-timing.patch"])
+    arguments = "replay", bundle_path, "--builds", shifted / "campaign.toml", "--json", "--jobs"
+    serial, parallel = (json.loads(run_text(*arguments, count)) for count in ("1", "2"))
+    assert serial["fix"] == parallel["fix"] and (serial["fix"] == "fixed") == is_fixed
+    assert (serial["evidence"], serial["diverging_seed"]) == (
+        parallel["evidence"],
+        parallel["diverging_seed"],
+    )
 
 
 def test_rebuild_that_hides_the_bug_is_inconclusive(run_text, simulate, build_clients):
@@ -331,12 +346,8 @@ def test_stall_of_correct_builds_points_to_the_protocol(run_text, simulate, clea
 
 def test_fix_check_is_inconclusive_while_the_run_still_stalls(run_text, simulate, clean_builds):
     bundle_path = simulate(STALL_AT_A_VALIDATOR_CHANGE, clean_builds / "campaign.toml")
-    opened = open_bundle(bundle_path, prefers_minimized=False)
-    simulator = create_simulator(opened.protocol, opened.bundle.builds)
-    verifier = FixVerifier(simulator, opened.bundle.builds)
-    with observe_task(simulator) as builder:
-        check = verifier.verify_report_fix(builder, opened.bundle.report, RECHECK_EVENT_BUDGET)
-    assert format_fix_reasons(check) == ["the run does not finish on these builds either (stall)"]
+    bundle = open_bundle(bundle_path, prefers_minimized=False).bundle
+    assert "same_symptom" in verify_report(bundle.report, bundle.builds, bundle.builds).codes
 
 
 def test_lag_after_a_fork_beyond_the_fault_budget_is_named(run_text, simulate, clean_builds):

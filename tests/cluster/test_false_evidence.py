@@ -8,9 +8,8 @@ from test_blocking_reports import FAILURE, submit_reports
 from test_reruns import PASSED
 
 from forkhunt.cluster import api, tasks
-from forkhunt.explain.replay import format_report_doubt
+from forkhunt.model.inheritance import UNREPRODUCED_REPORT
 from forkhunt.model.work import Observations, RecheckResult, Statistics
-from forkhunt.triage.verification.report_fixes import Doubt
 
 UNREPRODUCED = "on this version of forkhunt, the old builds do not diverge either"
 
@@ -56,11 +55,11 @@ def test_waiver_of_an_unreproduced_finding_is_shown_and_covers_no_other_doubt(cl
         assert waive_reasons(cluster, worker, campaign, (UNREPRODUCED, "alpha stalls")) == 1
 
 
-@pytest.mark.parametrize(("kind", "expected"), [("unreproduced_report", [1, 0]), ("rare_timing", [1, 1])])
+@pytest.mark.parametrize(("kind", "expected"), [(UNREPRODUCED_REPORT, [1, 0]), ("other", [1, 1])])
 def test_report_that_its_replaced_builds_no_longer_show_needs_one_waiver(cluster, worker, kind, expected):
     waive_reasons(cluster, worker, submit_reports(cluster, worker, FAILURE))
     campaigns = (cluster.start_campaign(Behavior(salt=salt), scenario_limit=4) for salt in (1, 2))
-    reasons = (format_report_doubt(FAILURE, Doubt(kind)),)
+    reasons = (kind,)
     assert [waive_reasons(cluster, worker, item, rerun_reasons=reasons) for item in campaigns] == expected
 
 

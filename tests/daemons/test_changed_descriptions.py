@@ -1,12 +1,13 @@
 """A change to a daemon description that keeps a stored scenario from reaching its bug is no fix."""
 
 from described_cluster import LOG_PATTERN
+from fix_harness import verify_finding
 
 from forkhunt.engine.local import LocalEngine
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Submit
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import RecheckRequest, RerunRequest
+from forkhunt.model.work import RerunRequest
 
 
 def test_divergence_of_a_variant_is_found_at_its_new_index(cluster):
@@ -21,7 +22,7 @@ def test_divergence_of_a_variant_is_found_at_its_new_index(cluster):
     scenario = encode_scenario(cluster.scenario)
     assert new.rerun(RerunRequest((scenario,), old.simulator.digests)).candidates
     forms = old.run_scenarios([scenario], ()).candidates
-    assert new.recheck(RecheckRequest(Cause("", "", ("b",)), forms, 1, 0), old.simulator.builds).reproduction
+    assert verify_finding(old, new, Cause("", "", ("b",)), *forms).reproduction
 
 
 def test_build_that_rejects_the_transactions_is_not_fixed(cluster):
@@ -34,9 +35,9 @@ def test_build_that_rejects_the_transactions_is_not_fixed(cluster):
 
     old = create_engine("other", "/submit")
     forms = old.run_scenarios([encode_scenario(cluster.scenario)], ()).candidates
-    request = RecheckRequest(Cause("", "", ("b",)), forms, 1, 0)
     fixed, moved = (
-        create_engine("same", path).recheck(request, old.simulator.builds) for path in ("/submit", "/v2")
+        verify_finding(old, create_engine("same", path), Cause("", "", ("b",)), *forms)
+        for path in ("/submit", "/v2")
     )
-    assert (fixed.reproduction, fixed.inconclusive_reasons) == (None, ())
-    assert moved.inconclusive_reasons == ("b accepts none of the transactions that the old build did",)
+    assert fixed.is_fixed
+    assert moved.get_clients("missed_transactions") == ("b",)

@@ -4,6 +4,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from fix_harness import verify_finding, verify_report
 from msgspec import structs
 
 from forkhunt.engine.local import create_engine
@@ -12,7 +13,6 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import RecheckRequest, RerunRequest
 from forkhunt.runtimes.native.archive import pack_executable
 
 SOURCES = Path(__file__).with_name("fixes")
@@ -56,10 +56,10 @@ def load_daemons(tmp_path_factory):
     return compile_pair
 
 
-def recheck_first_hit(old, new, scenarios, clients=("new",)):
+def verify_first_hit(old, new, scenarios, clients=("new",), **fields):
     hit = next(item for item in scenarios if old.simulator.run(item).divergences)
     forms = old.run_scenarios([encode_scenario(hit)], ()).candidates
-    return new.recheck(RecheckRequest(Cause("", "", clients), forms, 1, 0), old.simulator.builds)
+    return verify_finding(old, new, Cause("", "", clients), *forms, **fields)
 
 
 @pytest.mark.parametrize(("macros", "is_fixed"), [("", False), ("CHECK_STATE", True)], ids=["moved", "fixed"])
@@ -69,10 +69,12 @@ def test_faulty_write_at_another_height_is_no_fix(load_daemons, macros, is_fixed
         for item in ("RELEASE=2 STATE_HEIGHT=4", f"RELEASE=3 STATE_HEIGHT=5 {macros}")
     )
     crash = Crash(at=Match(4, type="write", path="/data/state"), nodes=(0,), disk="tear")
-    result = recheck_first_hit(
+    result = verify_first_hit(
         old, new, (structs.replace(PLAIN, seed=seed, rules=(crash,)) for seed in range(100, 200))
     )
-    assert (not (result.reproduction or result.candidates or result.inconclusive_reasons)) == is_fixed
+    assert not result.is_fixed
+    if is_fixed:
+        result.assert_needs_one_closure("missed_rules")
 
 
 @pytest.mark.parametrize(
@@ -83,8 +85,7 @@ def test_pruned_results_are_no_fix(load_daemons, macros, reason_count):
         load_daemons("results_server", "", item)
         for item in ("RELEASE=2 WRONG_RESULTS=2", f"RELEASE=3 {macros}")
     )
-    reasons = recheck_first_hit(old, new, [PLAIN]).inconclusive_reasons
-    assert ["report that value" in reason for reason in reasons] == [True] * reason_count
+    assert verify_first_hit(old, new, [PLAIN]).codes == ["missed_values"] * reason_count
 
 
 @pytest.mark.parametrize("is_fixed", [False, True])
@@ -95,19 +96,16 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one(load_daemons, fault, is_f
     new = load_daemons("chain_bugs", "ID_SHIFT=7", f"RELEASE=3 ID_SHIFT=7 {'' if is_fixed else rare_bug}")
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
     if fault == "WRONG_VALUE":
-        reasons = recheck_first_hit(old, new, [scenario]).inconclusive_reasons
+        result = verify_first_hit(old, new, [scenario])
     else:
         [report] = old.run_scenarios([encode_scenario(scenario)], ()).reports
-        report = structs.replace(report, minimized_scenario=report.scenario)
-        builds, digests = old.simulator.builds, old.simulator.digests
-        assert not new.rerun(
-            RerunRequest((report.scenario,), digests, reports=(report,), old_builds=builds)
-        ).reports
-        reasons = new.take_observations().inconclusive_reasons
-    assert ["on the inputs of the old run, new" in reason for reason in reasons] == [True] * (not is_fixed)
+        result = verify_report(report, old.simulator.builds, new.simulator.builds, "daemon")
+    assert not result.is_fixed
+    if is_fixed:
+        # The new release has other block ids than the old correct one.
+        result.assert_needs_one_closure("substitution")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart singles out the rare bug")
 @pytest.mark.parametrize(
     ("macros", "frequent_bug", "rules_by_form"),
     [
@@ -127,8 +125,7 @@ def test_rare_bug_that_no_restart_shows_is_not_fixed(load_daemons, macros, frequ
         old.run_scenarios([encode_scenario(structs.replace(scenario, rules=rules))], ()).candidates[0]
         for rules in rules_by_form
     )
-    result = new.recheck(RecheckRequest(Cause("", "", ("new",)), forms, 1, 0), old.simulator.builds)
-    assert result.reproduction or result.candidates or result.inconclusive_reasons
+    assert not verify_finding(old, new, Cause("", "", ("new",)), *forms).is_fixed
 
 
 def test_halt_that_all_daemons_share_after_a_clock_skew_blocks(load_daemons):
@@ -151,39 +148,33 @@ def test_finding_that_names_both_builds_needs_a_successor_of_each(load_daemons, 
     faulty = "WRONG_RESULTS=1 HAS_NEW_FEATURE"
     old = load_daemons("results_server", "", f"RELEASE=2 {faulty}")
     macros = ("", "RELEASE=3 HAS_NEW_FEATURE") if is_fixed else (faulty, f"RELEASE=3 {faulty}")
-    result = recheck_first_hit(old, load_daemons("results_server", *macros), [PLAIN], ("new", "old"))
-    assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)
+    result = verify_first_hit(old, load_daemons("results_server", *macros), [PLAIN], ("new", "old"))
+    assert result.codes == ["tie"] * (not is_fixed)
 
 
-def test_build_that_resembles_both_suspects_equally_is_no_successor_of_the_removed_one(
-    load_daemons, monkeypatch
-):
-    """Packed releases of an interpreted daemon can differ in one line."""
-    monkeypatch.setattr("forkhunt.triage.verification.lineage._count_shared_fragments", lambda *_: 1)
-    monkeypatch.setattr("forkhunt.triage.verification.lineage._estimate_similarity", lambda *_: 1.0)
+def test_release_after_the_faulty_one_is_no_successor_of_the_removed_one(load_daemons):
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
     rebuilt = load_daemons("results_server", "", "RELEASE=3 WRONG_RESULTS=1").simulator.builds["new"]
     new = create_engine("daemon", {"old": old.simulator.builds["new"], "new": rebuilt})
-    [reason] = recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
-    assert "removed instead" in reason
+    assert verify_first_hit(old, new, [PLAIN], ("new", "old")).codes == ["tie"]
+    assert not verify_first_hit(old, new, [PLAIN], ("new", "old"), culprit="new").is_fixed
 
 
 @pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed", "correct_build_removed"])
 @pytest.mark.parametrize("error", [1, 3])
-def test_packed_build_descends_from_the_one_whose_code_it_has(load_daemons, error, is_fixed):
-    """Compressed executables share no fragments."""
+def test_tie_of_packed_builds_needs_the_build_that_keeps_its_name(load_daemons, error, is_fixed):
     faulty = f"WRONG_RESULTS={error} HAS_NEW_FEATURE"
     old, new = (
         load_daemons("results_server", "", macros, is_static=False)
         for macros in (f"RELEASE=2 {faulty}", f"RELEASE=3 {'HAS_NEW_FEATURE' if is_fixed else faulty}")
     )
     builds = {"old": old.simulator.builds["old" if is_fixed else "new"], "new": new.simulator.builds["new"]}
-    result = recheck_first_hit(old, create_engine("daemon", builds), [PLAIN], ("new", "old"))
-    assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)
+    result = verify_first_hit(old, create_engine("daemon", builds), [PLAIN], ("new", "old"))
+    assert result.codes == ["tie"] * (not is_fixed)
 
 
 @pytest.mark.parametrize("is_fixed", [True, False], ids=["fixed", "correct_build_removed"])
-def test_pack_descends_from_the_one_whose_script_lines_it_has(load_daemons, tmp_path, is_fixed):
+def test_tie_of_packed_scripts_needs_the_build_that_keeps_its_name(load_daemons, tmp_path, is_fixed):
     interpreter = load_daemons("results_server", "HAS_SCRIPT", "RELEASE=2").simulator.builds["old"]
     (tmp_path / "interpreter").write_bytes(split_build(interpreter)[0])
 
@@ -201,33 +192,45 @@ def test_pack_descends_from_the_one_whose_script_lines_it_has(load_daemons, tmp_
         f"results_error = {int(not is_fixed)}\nrelease = 3\nenable_feature()\nlog_feature_use()\n",
     )
     old, new = load_packs(first, second), load_packs(first if is_fixed else second, third)
-    result = recheck_first_hit(old, new, [PLAIN], ("new", "old"))
-    assert ["removed instead" in reason for reason in result.inconclusive_reasons] == [True] * (not is_fixed)
+    result = verify_first_hit(old, new, [PLAIN], ("new", "old"))
+    assert result.codes == ["tie"] * (not is_fixed)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it equals a fix of the build that it resembles"
-)
 def test_faulty_build_that_resembles_the_removed_correct_one_is_no_fix(load_daemons):
     old = load_daemons("results_server", "HAS_NEW_FEATURE", "RELEASE=2 WRONG_RESULTS=1")
     later = load_daemons("results_server", "", "RELEASE=3 WRONG_RESULTS=1 HAS_NEW_FEATURE")
     new = create_engine("daemon", {"old": old.simulator.builds["new"], "new": later.simulator.builds["new"]})
-    assert recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
+    assert verify_first_hit(old, new, [PLAIN], ("new", "old")).codes == ["tie"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals the removal of the correct build")
 def test_revert_of_one_of_two_disagreeing_builds_is_fixed(load_daemons):
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1 HAS_NEW_FEATURE")
     new = load_daemons("results_server", "", "RELEASE=3")
-    assert not recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
+    assert verify_first_hit(old, new, [PLAIN], ("new", "old")).is_fixed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recheck does not use an earlier one's fix")
 def test_release_after_the_fix_of_one_of_two_disagreeing_builds_is_fixed(load_daemons):
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=2 HAS_NEW_FEATURE")
     fixed, later = (
         load_daemons("results_server", "", f"RELEASE={release} HAS_NEW_FEATURE").simulator.builds["new"]
         for release in (4, 5)
     )
-    new = create_engine("daemon", {"old": fixed, "new": later})
-    assert not recheck_first_hit(old, new, [PLAIN], ("new", "old")).inconclusive_reasons
+    first = create_engine("daemon", {"old": old.simulator.builds["old"], "new": fixed})
+    result = verify_first_hit(old, first, [PLAIN], ("new", "old"))
+    assert result.is_fixed
+    assert result.verify_later_release({"old": fixed, "new": later}).evidence == ["accepted"]
+
+
+@pytest.mark.parametrize(
+    ("old_shift", "macros", "expected"),
+    [(0, "", ["same_events"]), (7, "RARE_BUG ID_SHIFT=7", []), (0, "STEP_US=30000", [])],
+    ids=["true_fix", "other_values", "other_times"],
+)
+def test_daemon_that_follows_the_old_run_and_gives_the_right_value_is_fixed(
+    load_daemons, old_shift, macros, expected
+):
+    """The bug needs one wall clock, so no run with other timing shows it."""
+    old = load_daemons("chain_bugs", "", "RELEASE=2 FAULT=WRONG_VALUE RARE_BUG")
+    new = load_daemons("chain_bugs", f"ID_SHIFT={old_shift}", f"RELEASE=3 FAULT=WRONG_VALUE {macros}")
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    assert verify_first_hit(old, new, [scenario]).evidence == expected

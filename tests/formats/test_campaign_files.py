@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from forkhunt.files.build_settings import read_settings
 from forkhunt.files.loading import MAX_CAMPAIGN_SIZE, load_campaign
 from forkhunt.model.campaign import format_duration, parse_duration
 from forkhunt.model.errors import InputError
@@ -126,3 +127,32 @@ def test_duration_has_a_canonical_spelling(text, seconds, canonical):
 def test_invalid_duration_is_rejected(text):
     with pytest.raises(InputError):
         parse_duration(text)
+
+
+def declare_go(campaign_path: Path, lines: str) -> Path:
+    campaign_path.write_text(CAMPAIGN.replace("[builds.go]\n", f"[builds.go]\n{lines}\n"))
+    return campaign_path
+
+
+def test_client_and_release_are_part_of_a_build(campaign_path):
+    plain = load_campaign(campaign_path)[1]["go"]
+    declared = load_campaign(declare_go(campaign_path, 'Client = "Geth"\nrelease = 12'))[1]["go"]
+    assert (read_settings(declared).client, read_settings(declared).release) == ("geth", "12")
+    assert declared.digest != plain.digest
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected"),
+    [
+        ("release = 1.10", "builds.go.release: expected an integer, or numbers with dots in quotes"),
+        ('release = "v1"', "builds.go.release: expected an integer"),
+        ('client = "a b"', "builds.go.client: a client name has"),
+        (
+            'client = "geth"\nrelease_of = "rust"',
+            "builds.go.client: expected 'rust', the client of its release_of",
+        ),
+    ],
+)
+def test_invalid_declaration_names_its_key(campaign_path, lines, expected):
+    with pytest.raises(InputError, match=expected):
+        load_campaign(declare_go(campaign_path, lines))

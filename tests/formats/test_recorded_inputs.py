@@ -20,6 +20,7 @@ from forkhunt.files.bundle import read_bundle, write_bundle
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
+from forkhunt.model.fixes import RecordedRun
 from forkhunt.model.protocol import HeaderLayout
 from forkhunt.model.scenario import Corrupt, Forge, Inject, Match, Record, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -27,6 +28,7 @@ from forkhunt.model.work import Analysis, SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.protocols.bft.forgery import ForgedVotes
 from forkhunt.protocols.nerova.plugin import Nerova
+from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage.replay.inputs import encoding as input_format
 from forkhunt.triage.replay.inputs.encoding import decode_inputs, encode_inputs
 from forkhunt.triage.replay.inputs.recording import create_observation, record_inputs
@@ -140,9 +142,10 @@ def test_confirmation_uses_the_recorded_inputs(monkeypatch):
 def test_other_builds_get_the_recorded_transactions(run_json, monkeypatch, tmp_path, clean_builds):
     monkeypatch.setattr(Nerova, "encode_transactions", encode_truncated_transactions)
     options = ["--minimized", "--builds", clean_builds / "campaign.toml", "--trace", tmp_path / "trace"]
-    result = run_json("replay", EXECUTION_BUNDLE, *options)
+    # The release that wrote the bundle named the correct one of its two builds.
+    result = run_json("replay", EXECUTION_BUNDLE, *options, "--culprit", "rust")
     assert not result["diverged"]
-    assert "the bundle's rust" in result["evidence"]
+    assert "the old builds differ" in result["evidence"]
     steps = map(json.loads, (tmp_path / "trace").read_text().splitlines())
     actual = {record["payload"] for step in steps for record in step["inputs"] if record["kind"] == "submit"}
     expected = decode_inputs(read_bundle(EXECUTION_BUNDLE).minimized.inputs).transactions
@@ -167,7 +170,9 @@ def test_unchanged_plugin_gives_equal_runs_after_the_run_leaves_the_recording(cl
             rules = scenario.rules[:index] + scenario.rules[index + 1 :]
             variants.append(structs.replace(scenario, rules=rules))
         expected = [simulator.run(variant).trace_digest for variant in variants]
-        replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
+        replayer, _ = apply_recorded_inputs(
+            simulator, RecordedRun(encode_scenario(scenario), inputs, SIMULATOR_VERSION)
+        )
         assert [replayer.run(variant).trace_digest for variant in variants] == expected
     assert call_count > 100
 
@@ -193,7 +198,9 @@ def test_live_adversary_continues_with_the_state_of_the_replayed_calls(clean_sim
     recorded = structs.replace(HEADER, rules=rules[:1])
     inputs = record_inputs(clean_simulator, recorded)
     expected = list_forged_messages(clean_simulator, structs.replace(HEADER, rules=rules))
-    replayer, _ = apply_recorded_inputs(clean_simulator, encode_scenario(recorded), inputs)
+    replayer, _ = apply_recorded_inputs(
+        clean_simulator, RecordedRun(encode_scenario(recorded), inputs, SIMULATOR_VERSION)
+    )
     assert list_forged_messages(replayer, structs.replace(HEADER, rules=rules)) == expected
     assert len(expected) == 2
     assert len(set(max(expected, key=len)[1:])) == 2
@@ -206,7 +213,9 @@ def test_decision_on_a_corrupt_message_is_recorded(clean_simulator, monkeypatch,
     inputs, expected = record_inputs(clean_simulator, scenario), clean_simulator.run(scenario).trace_digest
     monkeypatch.setattr(Nerova, "has_forged_signature", lambda *_: not is_forged)
     assert clean_simulator.run(scenario).trace_digest != expected
-    replayer, _ = apply_recorded_inputs(clean_simulator, encode_scenario(scenario), inputs)
+    replayer, _ = apply_recorded_inputs(
+        clean_simulator, RecordedRun(encode_scenario(scenario), inputs, SIMULATOR_VERSION)
+    )
     assert replayer.run(scenario).trace_digest == expected
 
 
@@ -218,7 +227,9 @@ def test_descriptions_of_deviations_are_recorded(monkeypatch):
     expected = run_with_shadows(simulator, scenario).deviations
     monkeypatch.setattr(Nerova, "describe_message", lambda *_: "another description")
     assert run_with_shadows(simulator, scenario).deviations != expected
-    replayer, _ = apply_recorded_inputs(simulator, bundle.minimized.scenario, inputs)
+    replayer, _ = apply_recorded_inputs(
+        simulator, RecordedRun(bundle.minimized.scenario, inputs, SIMULATOR_VERSION)
+    )
     assert run_with_shadows(replayer, scenario).deviations == expected
 
 
@@ -333,7 +344,9 @@ def test_fault_limit_beyond_64_bits_is_recorded(monkeypatch):
     scenario = structs.replace(HEADER, clients=simulator.client_names[:1] * 4)
     inputs = record_inputs(simulator, scenario)
     monkeypatch.undo()
-    replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
+    replayer, _ = apply_recorded_inputs(
+        simulator, RecordedRun(encode_scenario(scenario), inputs, SIMULATOR_VERSION)
+    )
     assert replayer.protocol.get_fault_limit(sum(scenario.stakes)) == 1 << 66
 
 
@@ -353,7 +366,9 @@ def test_variant_does_not_hash_its_history_for_each_injection(monkeypatch):
         return create_observation(*query)
 
     monkeypatch.setattr("forkhunt.triage.replay.inputs.replay.create_observation", count_observation)
-    replayer, _ = apply_recorded_inputs(simulator, encode_scenario(scenario), inputs)
+    replayer, _ = apply_recorded_inputs(
+        simulator, RecordedRun(encode_scenario(scenario), inputs, SIMULATOR_VERSION)
+    )
     variant = structs.replace(scenario, rules=scenario.rules[1:])
     assert replayer.run(variant).trace_digest == simulator.run(variant).trace_digest
     assert queries == []

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from fix_harness import verify_finding
 from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
@@ -11,7 +12,6 @@ from forkhunt.files.build_settings import split_build
 from forkhunt.files.bundle import read_bundle
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.revision import Revision
-from forkhunt.model.work import RecheckRequest
 from forkhunt.triage.replay.inputs.encoding import decode_inputs
 from forkhunt.triage.replay.inputs.revisions import read_revision
 
@@ -36,8 +36,8 @@ def test_recheck_of_an_unfixed_release_gives_a_reproduction_that_replays(tmp_pat
     cause = create_engine("daemon", bundle.builds).analyze(bundle.original, ()).cause
     path = write_release(tmp_path, {"string": "1", "number": "1", "other": "2"})
     engine = create_engine("daemon", load_campaign(path)[1])
-    request = RecheckRequest(cause, (bundle.original,), seed=0, event_budget=1)
-    reproduction = engine.recheck(request, bundle.builds).reproduction
+    old = create_engine("daemon", bundle.builds)
+    reproduction = verify_finding(old, engine, cause, bundle.original).reproduction
     assert engine.confirm(reproduction, 2).reproduced_count == 2
 
 

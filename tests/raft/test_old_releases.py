@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from fix_harness import verify_finding, verify_report
 from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
@@ -10,7 +11,7 @@ from forkhunt.files.loading import load_scenario
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
-from forkhunt.model.work import ExploreRequest, RecheckRequest, RerunRequest, SearchOptions
+from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.observers.deviations import observe_deviations, run_with_shadows
 from forkhunt.protocols.raft.commands import Change
 from forkhunt.protocols.raft.genesis import RaftGenesis
@@ -42,10 +43,9 @@ def test_search_finds_the_missing_sync_that_0_6_0_fixes(load_release):
     # The fork disappears when the adapter ignores the library's must_sync flag.
     synced = load_release("raft-0.4.2", "always-sync").simulator
     assert synced.run(decode_scenario(analysis.minimized.scenario, synced.protocol)).divergences == ()
-    recheck = RecheckRequest(analysis.cause, (analysis.minimized,), seed=1, event_budget=300_000)
-    assert engine.recheck(recheck, engine.simulator.builds).reproduction is not None
-    fixed = load_release("raft-0.6.0").recheck(recheck, engine.simulator.builds)
-    assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
+    assert verify_finding(engine, engine, analysis.cause, analysis.minimized).reproduction is not None
+    fixed = verify_finding(engine, load_release("raft-0.6.0"), analysis.cause, analysis.minimized)
+    assert (fixed.status, fixed.result.candidates) == ("fixed", ())
 
 
 def test_follower_of_a_leader_that_lost_committed_entries_breaks_no_rule(load_release):
@@ -71,8 +71,7 @@ def test_fix_is_verified_although_the_next_release_writes_at_other_heights(load_
     )
     assert new.simulator.run(scenario).fired_rules == {0}
     form = old.run_scenarios([encode_scenario(scenario)], ()).candidates[0]
-    request = RecheckRequest(Cause("", "", ("rust",), is_fork=True), (form,), seed=1, event_budget=0)
-    assert new.recheck(request, old.simulator.builds).inconclusive_reasons == ()
+    assert verify_finding(old, new, Cause("", "", ("rust",), is_fork=True), form).is_fixed
 
 
 @pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])
@@ -135,5 +134,4 @@ def test_stored_contradiction_after_a_fork_does_not_delay_the_fix(load_release):
     assert result.contradictions[0].height >= result.divergences[0].height
     report = Report("self_contradiction", "rust", "rust", "", encode_scenario(scenario), simulator_version=1)
     report = structs.replace(report, minimized_scenario=report.scenario)
-    fixed.rerun(RerunRequest((report.scenario,), old.digests, reports=(report,), old_builds=dict(old.builds)))
-    assert fixed.take_observations().inconclusive_reasons == ()
+    assert verify_report(report, old.builds, fixed.simulator.builds, "raft").is_fixed

@@ -3,11 +3,10 @@
 from pathlib import Path
 
 import pytest
-from msgspec import structs
+from fix_harness import verify_report
 
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import RerunRequest
 
 PATCH = Path(__file__).with_name("clock-bugs.patch")
 SCENARIO = Scenario(version=1, protocol="raft", heights=6, clients=("go", "rust", "rust"), stakes=(1,) * 3)
@@ -23,10 +22,7 @@ def test_fix_of_a_frequent_panic_is_no_fix_of_a_rare_one(build_clients, load_eng
     (patch := tmp_path / "next.patch").write_text(text.replace("= true", "= false") if is_fixed else text)
     old, new = (load_engine(build_clients(protocol="raft", patches=[path])) for path in (PATCH, patch))
     [report] = old.run_scenarios([encode_scenario(SCENARIO)], ()).reports
-    report = structs.replace(report, minimized_scenario=report.scenario)
-    request = RerunRequest(
-        (report.scenario,), old.simulator.digests, reports=(report,), old_builds=old.simulator.builds
-    )
-    assert not new.rerun(request).reports
-    reasons = new.take_observations().inconclusive_reasons
-    assert ["go still does" in reason for reason in reasons] == [True] * (not is_fixed)
+    result = verify_report(report, old.simulator.builds, new.simulator.builds, "raft")
+    assert not result.is_fixed
+    if is_fixed:
+        result.assert_needs_one_closure("weak_evidence")

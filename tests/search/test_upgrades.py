@@ -1,6 +1,6 @@
 """No generated, mutated, substituted or rebound scenario restarts a node into a build that was not paired."""
 
-from itertools import islice, pairwise
+from itertools import pairwise
 from pathlib import Path
 from random import Random
 
@@ -16,6 +16,7 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.fuzzer.neighbors import NeighborGenerator, shift_timing
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.scenario import Crash, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -24,9 +25,6 @@ from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import replace_client, substitute_client
-from forkhunt.triage.verification.lineage import Lineage
-from forkhunt.triage.verification.rerun import generate_neighbors
-from forkhunt.triage.verification.timing_variants import TimingVariants
 
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 UPGRADING = Scenario(
@@ -219,8 +217,10 @@ def test_variants_of_two_upgrades_of_one_node_neither_swap_nor_skip_one(clean_si
         restarts = (rule for rule in scenario.rules if isinstance(rule, Crash) and rule.client)
         return scenario.clients, [(rule.at, rule.nodes, rule.client) for rule in restarts]
 
-    neighbors = (item for _, item in islice(generate_neighbors(simulator, [chain], 0), 500))
-    for variant in (*neighbors, *islice(TimingVariants(chain, lambda _: False, 0), 200)):
+    random = Random(0)
+    generator = NeighborGenerator(random, simulator, [chain])
+    neighbors = [generator.generate_variant() for _ in range(1000)]
+    for variant in (*neighbors, *(shift_timing(random, chain) for _ in range(200))):
         if describe_upgrades(variant) == describe_upgrades(chain):
             assert list_upgrades(variant) == list_upgrades(chain)
         else:
@@ -241,9 +241,6 @@ def test_rerun_keeps_the_upgrades_of_two_clients_in_one_variant(
     scenario = structs.replace(UPGRADING, clients=("c-1", "go-1", "c-2", "go-2"), rules=rules)
     count, scenarios = list_rerun_scenarios(monkeypatch, old, new, scenario)
     assert count == 0 and ["x-2", "y-2"] in map(list_targets, scenarios)
-    halves = [item for item in scenarios if len(list_targets(item)) == 1]
-    assert Lineage(old, new).has_untested_upgrade(scenario, halves)
-    assert not Lineage(old, new).has_untested_upgrade(scenario, scenarios)
 
 
 def test_declared_pairs_stand_for_an_upgrade_between_the_two_oldest_of_three_releases(
@@ -268,7 +265,7 @@ def test_declared_pairs_stand_for_an_upgrade_between_the_two_oldest_of_three_rel
     old, new = create_campaign(*releases[:3]), create_campaign(*releases[1:])
     scenario = structs.replace(create_chain("finalize"), rules=create_chain("finalize").rules[:1])
     count, scenarios = list_rerun_scenarios(monkeypatch, old, new, scenario)
-    assert count == 0 and not Lineage(old, new).has_untested_upgrade(scenario, scenarios)
+    assert count == 0 and {("c-1", "c-2"), ("c-2", "c-3")} <= list_pairs(scenarios)
 
 
 def test_minimization_does_not_skip_the_first_upgrade_of_a_node(clean_simulator, build_clients, load_engine):
@@ -305,7 +302,7 @@ def test_declared_upgrade_does_not_stand_for_a_stored_downgrade(
     count, scenarios = list_rerun_scenarios(monkeypatch, old, new, scenario)
     assert count == is_unchecked and scenario in scenarios
     declared = [item for item in scenarios if list_upgrades(item) == {("c-1", "c-2")}]
-    assert declared and Lineage(old, new).has_untested_upgrade(scenario, declared)
+    assert declared
 
 
 def test_experiments_and_bindings_add_no_pair_to_upgrades_without_a_fixed_order(
@@ -327,25 +324,16 @@ def test_experiments_and_bindings_add_no_pair_to_upgrades_without_a_fixed_order(
         }
 
 
-@pytest.mark.parametrize(
-    "is_downgrade",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the upgrade"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_downgrade", [False, True])
 def test_first_declaration_under_new_names_keeps_the_direction_of_a_stored_restart(
     clean_simulator, build_clients, load_engine, tmp_path, monkeypatch, is_downgrade
 ):
-    """Both cases have the same inputs: nothing says whether `c-2` is the later or the earlier release."""
+    """Only `release` says whether `c-2` is the later or the earlier release."""
     clean = clean_simulator.builds
     last = load_engine(build_clients(patches=[GATE_INPUTS / "second-disk-format.patch"])).simulator.builds
     old = {
-        "c-1": clean["c"],
-        "c-2": create_release(clean["c"], tmp_path, "b", release_of="c-1"),
+        "c-1": apply_settings(clean["c"], BuildSettings(release="3" if is_downgrade else "1")),
+        "c-2": create_release(clean["c"], tmp_path, "b", release_of="c-1", release="2"),
         "go": clean["go"],
     }
     new = {

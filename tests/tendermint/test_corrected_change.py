@@ -3,11 +3,11 @@
 from random import Random
 
 import pytest
+from fix_harness import verify_report
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
-from forkhunt.engine.local import create_engine
 from forkhunt.fuzzer.generator import Generator
-from forkhunt.model.work import RerunRequest, SearchOptions
+from forkhunt.model.work import SearchOptions
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.triage.detection.deviation_checks import list_confirmed_deviations
 from forkhunt.triage.detection.reports import create_report, identify_deviation
@@ -34,29 +34,25 @@ def find_deviation(simulator, node_client):
 
 
 @pytest.fixture
-def list_reasons(build_clients, load_engine):
+def verify_deviation(build_clients, load_engine):
     old = load_engine(build_clients(protocol="tendermint", patches=[LOCK_PATCH], keeps_unpatched=True))
 
-    def rerun_deviation(kept_client, node_client):
-        """Return why the report still blocks once only `kept_client` remains of the two releases."""
+    def verify_kept_client(kept_client, node_client):
+        """Test the fix of the report once only `kept_client` remains of the two releases."""
         report, builds = find_deviation(old.simulator, node_client), old.simulator.builds
         assert report.suspects == ("cometbft", "cometbft-unpatched")
         patches = [LOCK_PATCH] if kept_client == "cometbft" else []
-        engine = create_engine(
-            "tendermint", load_engine(build_clients(protocol="tendermint", patches=patches)).simulator.builds
-        )
-        request = RerunRequest((), old.simulator.digests, reports=(report,), old_builds=builds)
-        engine.rerun(request)
-        return engine.take_observations().inconclusive_reasons
+        new = load_engine(build_clients(protocol="tendermint", patches=patches)).simulator.builds
+        return verify_report(report, builds, new, "tendermint")
 
-    return rerun_deviation
+    return verify_kept_client
 
 
 @pytest.mark.parametrize("node_client", ["cometbft", "cometbft-unpatched"])
-def test_revert_of_the_release_that_breaks_a_rule_is_a_fix(list_reasons, node_client):
-    assert list_reasons("cometbft-unpatched", node_client) == ()
+def test_revert_of_the_release_that_breaks_a_rule_is_a_fix(verify_deviation, node_client):
+    assert verify_deviation("cometbft-unpatched", node_client).is_fixed
 
 
 @pytest.mark.parametrize("node_client", ["cometbft", "cometbft-unpatched"])
-def test_removal_of_the_release_that_follows_the_rules_is_no_fix(list_reasons, node_client):
-    assert "removed instead of fixed" in " ".join(list_reasons("cometbft", node_client))
+def test_removal_of_the_release_that_follows_the_rules_is_no_fix(verify_deviation, node_client):
+    assert not verify_deviation("cometbft", node_client).is_fixed

@@ -3,12 +3,12 @@
 from pathlib import Path
 
 import pytest
+from fix_harness import verify_finding
 from msgspec import structs
 from test_causes import create_submissions, find_candidates, load_witness
 
 from forkhunt.engine.local import create_engine
 from forkhunt.model.grouping import compare_causes
-from forkhunt.model.work import RecheckRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.simulator.result import Hit
 from forkhunt.triage.attribution.behaviors import find_causal_deviation, find_correct_clients
@@ -50,12 +50,11 @@ def test_bug_in_two_of_five_builds_names_both_and_its_function(load_patched_engi
 def test_new_bug_in_the_function_of_a_fixed_finding_is_another_cause(load_patched_engine):
     old, new = load_patched_engine("go-bond"), load_patched_engine("go-bond-other")
     fixed = analyze_transaction(old, Transaction(steps=(BatchStep("bond", "node:0", 1),)))
-    request = RecheckRequest(fixed.cause, (fixed.minimized,), 1, 3_000_000)
-    assert new.recheck(request, old.simulator.builds).reproduction is None
+    assert verify_finding(old, new, fixed.cause, fixed.minimized).reproduction is None
     other = analyze_transaction(new, Transaction(steps=(BatchStep("bond", "node:0", "balance+1"),)))
     assert compare_causes(fixed.cause, other.cause) == "different"
-    request = structs.replace(request, forms=(structs.replace(other.minimized, values=()),))
-    assert new.recheck(request, old.simulator.builds).reproduction is None
+    form = structs.replace(other.minimized, values=())
+    assert verify_finding(old, new, fixed.cause, form).reproduction is None
 
 
 def run_hit(simulator, scenario):

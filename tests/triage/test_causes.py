@@ -1,6 +1,7 @@
 """One finding per cause, on real builds with seeded bugs."""
 
 import pytest
+from fix_harness import verify_finding
 from msgspec import structs
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
@@ -8,7 +9,7 @@ from forkhunt.files.loading import load_scenario
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.scenario import Match, Scenario, Submit
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import RecheckRequest, SearchOptions
+from forkhunt.model.work import SearchOptions
 from forkhunt.protocols.nerova.inputs.genesis import Account, NerovaGenesis
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.simulator.result import Hit
@@ -144,11 +145,13 @@ def test_minimization_does_not_turn_a_rare_bug_into_a_frequent_one(build_clients
 
 def test_recheck_tells_a_fix_from_a_bug_that_remains(engine, load_engine, clean_builds):
     analysis = analyze_witness(engine, "memo-size-cap")
-    request = RecheckRequest(analysis.cause, (analysis.minimized,), 1, 200_000)
-    assert engine.recheck(request, engine.simulator.builds).reproduction.height == analysis.minimized.height
-    fixed = load_engine(clean_builds).recheck(request, engine.simulator.builds)
-    assert (fixed.reproduction, fixed.candidates, fixed.inconclusive_reasons) == (None, (), ())
-    assert fixed.statistics.scenario_count > 10
+    remaining, fixed = (
+        verify_finding(engine, item, analysis.cause, analysis.minimized)
+        for item in (engine, load_engine(clean_builds))
+    )
+    assert remaining.reproduction.height == analysis.minimized.height
+    assert (fixed.status, fixed.result.candidates) == ("fixed", ())
+    assert fixed.result.statistics.scenario_count > 10
 
 
 def test_candidate_that_does_not_reproduce_is_a_nondeterminism_report(engine):

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from fix_harness import verify_finding
 from msgspec import structs
 from test_causes import analyze_witness, create_submissions, find_candidates, load_witness, match_scenario
 
@@ -10,7 +11,7 @@ from forkhunt.explain.wording import MAX_DETAIL_LENGTH, format_summary
 from forkhunt.fuzzer.steering import choose_retry
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import Analysis, RecheckRequest
+from forkhunt.model.work import Analysis
 from forkhunt.observers.input_traces.recording import TraceRecorder
 from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 from forkhunt.simulator.result import Hit
@@ -131,8 +132,7 @@ def test_waiting_candidate_of_an_often_analyzed_class_is_minimized_only_if_submi
 def test_recheck_keeps_the_signature_and_finds_the_intervention_again(engine, build_clients, load_engine):
     analysis = analyze_witness(engine, "expiry-signed")
     rebuilt = load_engine(build_clients(["expiry-signed"]))
-    request = RecheckRequest(analysis.cause, (analysis.minimized,), 1, 200_000)
-    cause = rebuilt.recheck(request, engine.simulator.builds).cause
+    cause = verify_finding(engine, rebuilt, analysis.cause, analysis.minimized).cause
     assert cause.evidence.builds_key != analysis.cause.evidence.builds_key
     assert match_scenario(rebuilt, load_witness("expiry-signed"), [cause])[:2] == (cause, False)
     fresh = analyze_witness(rebuilt, "expiry-signed").cause

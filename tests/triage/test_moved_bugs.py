@@ -4,9 +4,10 @@ import hashlib
 from pathlib import Path
 
 import pytest
+from fix_harness import Verification, verify_report
 from msgspec import structs
 from test_causes import find_candidates
-from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, list_doubts, recheck_scenario
+from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, verify_scenario
 from test_report_doubts import find_report
 
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
@@ -14,11 +15,9 @@ from forkhunt.engine.local import create_engine
 from forkhunt.files.loading import load_scenario
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
+from forkhunt.model.fixes import FixTarget
 from forkhunt.model.scenario import Drop, Match, Scenario, Submit
-from forkhunt.model.work import RecheckRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
-from forkhunt.triage import tuning
-from forkhunt.triage.verification.timing_variants import TimingVariants
 
 TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
 QUORUM_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "malachite-quorum.patch"
@@ -27,10 +26,6 @@ QUORUM_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "malachite-quorum.
 def create_transfer_scenario(amount):
     transfer = Submit(transaction=Transaction(steps=(BatchStep(amount=amount),)))
     return structs.replace(RARE_ID, rules=(transfer,))
-
-
-def is_fixed(result):
-    return not (result.inconclusive_reasons or result.reproduction or result.candidates)
 
 
 @pytest.fixture
@@ -66,28 +61,18 @@ def test_longer_timeout_is_no_fix(load_builds, edit_patch, condition, pause_ms, 
     )
     timeout = edit_patch("longer-pause", "{130, 0}", f"{{{pause_ms}, 0}}")
     scenario = structs.replace(load_scenario(GATE_INPUTS / "pause-1337.toml"), stakes=stakes)
-    assert not is_fixed(recheck_scenario(load_builds(bug), load_builds(bug, timeout), scenario))
-    assert is_fixed(recheck_scenario(load_builds(bug), load_builds(timeout), scenario))
-
-
-@pytest.mark.parametrize("has_similar_hits", [True, False])
-def test_variants_keep_their_times_after_enough_similar_hits(monkeypatch, has_similar_hits):
-    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
-    scenario = load_scenario(GATE_INPUTS / "pause-1337.toml")
-    variants = TimingVariants(
-        scenario, lambda variant: variant.rules[0].duration_ms == 1337, 0, lambda _: has_similar_hits
-    )
-    durations_ms = [variant.rules[0].duration_ms for variant in variants]
-    assert (variants.is_conclusive, 1337 in durations_ms[:10]) == (has_similar_hits, False)
+    assert not verify_scenario(load_builds(bug), load_builds(bug, timeout), scenario).is_fixed
+    assert verify_scenario(load_builds(bug), load_builds(timeout), scenario).is_fixed
 
 
 def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_in_native_builds(load_builds, edit_patch):
     # Native builds have another timing, and so other block ids.
     bug = edit_patch("parent-id-reward", "0xFC6028", "0x97B4A8")
     old = load_builds(bug, "timestamp-reward", runtime="native")
-    result = recheck_scenario(old, load_builds(bug, "later-timestamp", runtime="native"))
-    assert "c fails or still disagrees" in " ".join(result.inconclusive_reasons)
-    assert is_fixed(recheck_scenario(old, load_builds("later-timestamp", runtime="native")))
+    result = verify_scenario(old, load_builds(bug, "later-timestamp", runtime="native"))
+    assert not result.is_fixed
+    fixed = verify_scenario(old, load_builds("later-timestamp", runtime="native"))
+    fixed.assert_needs_one_closure("weak_evidence")
 
 
 @pytest.mark.parametrize(
@@ -95,25 +80,17 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_in_native_builds(load_bui
     ["(block->parent_id.low & 0xFFFFFF) == 0x7572FB", "block->timestamp / 10 == 180000000028"],
     ids=["id", "time_window"],
 )
-def test_restart_shows_a_rare_bug_at_height_2(load_builds, edit_patch, condition):
+def test_rare_bug_at_height_2_is_not_fixed_with_the_frequent_one(load_builds, edit_patch, condition):
     bug = edit_patch("parent-id-reward", "(block->parent_id.low & 0xFFFFFF) == 0xFC6028", condition)
     old = load_builds(bug, "timestamp-reward", runtime="native")
     new = load_builds(bug, "timestamp-plus-37", runtime="native")
     scenario = structs.replace(RARE_ID, heights=4, clients=("go", "c"), stakes=(9, 10))
-    assert "c fails or still disagrees" in " ".join(recheck_scenario(old, new, scenario).inconclusive_reasons)
+    assert not verify_scenario(old, new, scenario).is_fixed
 
 
 @pytest.mark.parametrize(
     "condition",
-    [
-        "block->height % 4 == 0",
-        pytest.param(
-            "(block_id.low & 0xF) == 0x3",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the control's chain has a correct file"
-            ),
-        ),
-    ],
+    ["block->height % 4 == 0", "(block_id.low & 0xF) == 0x3"],
     ids=["height", "block_id"],
 )
 def test_fix_that_discards_the_faulty_files_is_fixed(load_builds, edit_patch, condition):
@@ -122,7 +99,7 @@ def test_fix_that_discards_the_faulty_files_is_fixed(load_builds, edit_patch, co
         load_builds("later-timestamp", "other-checksum-key"),
         load_scenario(GATE_INPUTS / "restart-at-4.toml"),
     )
-    assert is_fixed(recheck_scenario(load_builds(bug), new, scenario))
+    assert verify_scenario(load_builds(bug), new, scenario).is_fixed
 
 
 def test_fix_of_one_form_is_no_fix_of_another_bug_in_the_same_finding(load_builds):
@@ -132,27 +109,26 @@ def test_fix_of_one_form_is_no_fix_of_another_bug_in_the_same_finding(load_build
         for scenario in (create_transfer_scenario(9173), RARE_ID)
     )
     unfixed, fixed = (
-        create_engine("nerova", load_builds(*patches, "later-timestamp")).recheck(
-            RecheckRequest(C_CAUSE, forms, 1, 0), old
-        )
+        Verification("nerova", old, load_builds(*patches, "later-timestamp"), FixTarget(C_CAUSE, forms))
         for patches in (["parent-id-reward"], [])
     )
-    assert (is_fixed(unfixed), is_fixed(fixed)) == (False, True)
+    assert not unfixed.is_fixed
+    fixed.assert_needs_one_closure("weak_evidence")
 
 
 @pytest.mark.parametrize(
-    ("patches", "is_expected_fixed"),
+    ("patches", "is_true_fix"),
     [([], True), ([QUORUM_PATCH, TENDERMINT_INPUTS / "late-precommit.patch"], False)],
     ids=["true_fix", "postponed_vote"],
 )
-def test_rule_monitor_shows_the_fix_of_a_script_of_one_seed(
-    load_builds, monkeypatch, patches, is_expected_fixed
-):
-    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 20)
+def test_rule_monitor_finds_a_postponed_vote_of_a_script_of_one_seed(load_builds, patches, is_true_fix):
     old, new = (load_builds(*items, protocol="tendermint") for items in ([QUORUM_PATCH], patches))
     scenario = load_scenario(TENDERMINT_INPUTS / "quorum-script.toml")
-    result = recheck_scenario(old, new, scenario, Cause("", "", ("malachite",), is_fork=True))
-    assert is_fixed(result) == is_expected_fixed
+    result = verify_scenario(old, new, scenario, Cause("", "", ("malachite",), is_fork=True))
+    if is_true_fix:
+        result.assert_needs_one_closure("weak_evidence")
+    else:
+        assert result.get_clients("blocking_report") == ("malachite",)
 
 
 @pytest.mark.parametrize("is_expected_fixed", [True, False], ids=["true_fix", "rebuild_of_the_correct_one"])
@@ -193,8 +169,13 @@ def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
         stakes=(1, 1),
         rules=(Drop(at=Match(height=1), duration_ms=9000),),
     )
-    result = recheck_scenario(old, new, scenario, Cause("", "", clients, is_fork=True))
-    assert is_fixed(result) == is_expected_fixed
+    cause = Cause("", "", clients, is_fork=True)
+    result = verify_scenario(old, new, scenario, cause)
+    if "malachite" in clients or not is_expected_fixed:
+        assert result.is_fixed == is_expected_fixed
+    else:
+        assert result.codes == ["unchanged_culprit"]
+        assert verify_scenario(old, new, scenario, cause, culprit="malachite").is_fixed
 
 
 @pytest.mark.xfail(
@@ -206,10 +187,9 @@ def test_other_constant_is_no_fix_for_a_bug_of_one_amount(load_builds, edit_patc
     new = load_builds(edit_patch("rare-credit", "31775541635117", str(digest)))
     if not create_engine("nerova", new).simulator.run(create_transfer_scenario(amount)).divergences:
         pytest.fail(f"the new builds must diverge for the amount {amount}")
-    assert not is_fixed(recheck_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173)))
+    assert not verify_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173)).is_fixed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no variant has the new time")
 def test_timeout_that_moves_a_bug_beyond_all_variants_is_no_fix(load_builds, edit_patch):
     bug = edit_patch("timer-lateness", "_ms == 1237", "_ms - 1450 < 150")
     new = load_builds(bug, edit_patch("longer-pause", "{130, 0}", "{2000, 0}"))
@@ -220,29 +200,22 @@ def test_timeout_that_moves_a_bug_beyond_all_variants_is_no_fix(load_builds, edi
     )
     if not create_engine("nerova", new).simulator.run(moved).divergences:
         pytest.fail("the new builds must diverge after a pause of 3537 ms")
-    assert not is_fixed(recheck_scenario(load_builds(bug), new, scenario))
+    assert not verify_scenario(load_builds(bug), new, scenario).is_fixed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restart discards the state that the rare bug needs"
-)
 def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime(
     load_builds, edit_patch, monkeypatch
 ):
-    monkeypatch.setattr("forkhunt.triage.verification.old_hits.get_inspectors", lambda _: {})
+    monkeypatch.setattr("forkhunt.triage.verification.forms.get_inspectors", lambda _: {})
     statement = "uint64_t pool = ledger->genesis->block_reward + "
     bug = edit_patch(
         "parent-id-reward", statement, f"static int block_count; {statement}(++block_count > 5) * "
     )
-    assert not is_fixed(
-        recheck_scenario(load_builds(bug, "timestamp-reward"), load_builds(bug, "later-timestamp"))
-    )
+    assert not verify_scenario(
+        load_builds(bug, "timestamp-reward"), load_builds(bug, "later-timestamp")
+    ).is_fixed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stall names no faulty output, and no variant has its block"
-)
-def test_fix_of_a_stall_of_one_block_is_fixed(load_builds, monkeypatch):
-    monkeypatch.setattr(tuning, "MAX_TIMING_VARIANT_COUNT", 100)
+def test_fix_of_a_stall_of_one_block_needs_one_closure(load_builds):
     old = load_builds("one-recipient")
-    assert list_doubts(find_report(old), old, load_builds()) == ()
+    verify_report(find_report(old), old, load_builds()).assert_needs_one_closure("weak_evidence")

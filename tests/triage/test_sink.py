@@ -11,6 +11,7 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
 from forkhunt.model import work
+from forkhunt.model.fixes import FixTarget
 from forkhunt.model.grouping import compare_causes
 from forkhunt.model.scenario import Inject, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -165,6 +166,7 @@ def test_every_task_of_the_engine_publishes_each_of_its_runs(diverging, load_pat
         "analyze": [candidate, ()],
         "confirm": [candidate, 2],
         "recheck": [work.RecheckRequest(cause, (candidate,), 1, 10_000), builds],
+        "verify": [work.VerifyRequest(FixTarget(cause, (candidate,)), 1, 10_000), builds],
         "rerun": [work.RerunRequest((encoded,), engine.simulator.digests)],
         "minimize_report": [alone.reports[0]],
         "audit": [work.AuditSample(encoded, "another digest", b"")],

@@ -1,7 +1,8 @@
 """Builds whose timeouts do not grow halt on a slow network, and correct builds are their fix."""
 
 import pytest
-from test_fix_evidence import list_doubts, load_builds  # noqa: F401
+from fix_harness import verify_report
+from test_fix_evidence import load_builds  # noqa: F401
 from test_report_doubts import find_report
 
 from forkhunt.model.scenario import Network, Scenario
@@ -9,18 +10,7 @@ from forkhunt.model.scenario import Network, Scenario
 # ruff: noqa: F811
 
 
-@pytest.mark.parametrize(
-    "latency_ms",
-    [
-        600,
-        pytest.param(
-            3000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="correct builds stall in slower timing variants"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("latency_ms", [600, 3000])
 def test_fix_of_a_livelock_on_a_slow_network_is_conclusive(load_builds, latency_ms):
     scenario = Scenario(
         version=1,
@@ -31,4 +21,4 @@ def test_fix_of_a_livelock_on_a_slow_network_is_conclusive(load_builds, latency_
         network=Network(latency_ms),
     )
     old = load_builds("constant-timeouts")
-    assert not list_doubts(find_report(old, scenario, "stall"), old, load_builds())
+    assert verify_report(find_report(old, scenario, "stall"), old, load_builds()).is_fixed

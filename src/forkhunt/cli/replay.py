@@ -1,20 +1,118 @@
 """`forkhunt replay`: run a bundle's scenario again, on its own builds or on others."""
 
-from contextlib import ExitStack
+import signal
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Final, NoReturn
 
 import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
-from forkhunt.cli.output import JsonOption
-from forkhunt.cli.tracing import ExportOption, LogOption, TraceOption, Tracer
+from forkhunt.cli.output import JsonOption, print_progress, print_text
+from forkhunt.cli.tracing import STANDARD_OUTPUT, ExportOption, LogOption, TraceOption, Tracer
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.gate import is_campaign_id
-from forkhunt.files.loading import load_campaign
+from forkhunt.cluster.host.processes import get_core_count
+from forkhunt.files.build_settings import apply_settings, read_settings
+from forkhunt.files.bundle import Bundle
+from forkhunt.files.loading import load_build, load_campaign
+from forkhunt.model.build import Build
+from forkhunt.model.campaign import format_duration, parse_duration
 from forkhunt.model.errors import InputError
+from forkhunt.model.fixes import FixReason, FixResult, FixStatus
 from forkhunt.triage.replay.opened_bundle import OpenBundle, use_bundle
+
+if TYPE_CHECKING:
+    from forkhunt.triage.verification.trials import Trial
+
+# Those of `git bisect run`: good, bad, and skip.
+_EXIT_CODES: Final[dict[FixStatus, int]] = {"fixed": 0, "reproduces": 1, "inconclusive": 125}
+_PROGRESS_INTERVAL_S: Final = 5.0
+_TRIAL_NAMES: Final = {
+    "recorded": "comparing the old and the new builds",
+    "timing": "runs with other timing",
+    "masked": "variants on the old builds",
+    "search": "variants on the new builds",
+}
+
+
+class Expectation(StrEnum):
+    """The values of `--expect`."""
+
+    FIXED = "fixed"
+
+
+class _Timeout(BaseException):
+    """Like KeyboardInterrupt, it passes every handler of errors in a run."""
+
+
+@contextmanager
+def _limit_duration(timeout_s: float | None) -> Iterator[None]:
+    def raise_timeout(*_: object) -> NoReturn:
+        raise _Timeout
+
+    if timeout_s is None:
+        yield
+        return
+    previous = signal.signal(signal.SIGALRM, raise_timeout)
+    # The timer repeats, because a callback from compiled code can lose an exception.
+    signal.setitimer(signal.ITIMER_REAL, timeout_s, _PROGRESS_INTERVAL_S)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous)
+
+
+def _verify_with_progress(
+    bundle: Bundle, builds: Mapping[str, Build], culprit: str | None, job_count: int, timeout_s: float | None
+) -> FixResult:
+    from forkhunt.triage.verification.replay import verify_bundle
+
+    start_s = printed_s = time.monotonic()
+
+    def print_trial(trial: "Trial") -> None:
+        nonlocal printed_s
+        if time.monotonic() >= printed_s + _PROGRESS_INTERVAL_S:
+            printed_s = time.monotonic()
+            print_progress(f"{printed_s - start_s:.0f} s: {_TRIAL_NAMES[trial.kind]}: {trial.number + 1:,}")
+
+    print_progress("Testing whether the bug is fixed, or has only moved.")
+    try:
+        with _limit_duration(timeout_s):
+            return verify_bundle(bundle, builds, culprit, job_count, print_trial)
+    except _Timeout:
+        fields = (("timeout", format_duration(timeout_s or 0)),)
+        return FixResult("inconclusive", (FixReason("timeout", fields=fields),))
+
+
+def _parse_replacements(arguments: list[str]) -> dict[str, Build]:
+    replacements = {}
+    for argument in arguments:
+        name, _, path = argument.partition("=")
+        if not (name and path) or name.lower() in replacements:
+            raise InputError(f"--build {argument}: expected NAME=FILE, with each name once")
+        replacements[name.lower()] = load_build(Path(path))
+    return replacements
+
+
+def _replace_builds(builds: Mapping[str, Build], replacements: Mapping[str, Build]) -> dict[str, Build]:
+    """Each replacement gets the settings of the build of its name, such as a daemon description."""
+    for name, build in replacements.items():
+        if name not in builds:
+            raise InputError(f"--build {name}: expected one of the names {', '.join(builds)}")
+        if build.runtime != builds[name].runtime:
+            raise InputError(
+                f"--build {name}: expected a {builds[name].runtime} build, got a {build.runtime} one"
+            )
+    return {
+        **builds,
+        **{name: apply_settings(item, read_settings(builds[name])) for name, item in replacements.items()},
+    }
 
 
 def run_replay(
@@ -24,9 +122,28 @@ def run_replay(
     campaign: Annotated[
         str | None,
         typer.Option(
-            "--builds", metavar="CAMPAIGN", help="Use the builds of this campaign file or id instead."
+            "--builds", metavar="CAMPAIGN", help="Test a fix, on the builds of this campaign file or id."
         ),
     ] = None,
+    build_arguments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--build", metavar="NAME=FILE", help="Test a fix, with this one build replaced. Repeatable."
+        ),
+    ] = None,
+    expectation: Annotated[
+        Expectation | None,
+        typer.Option("--expect", help="Exit with 0 if fixed, 1 if it reproduces, and 125 if inconclusive."),
+    ] = None,
+    culprit: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="The bundle's faulty build, if it names another or several."),
+    ] = None,
+    timeout: Annotated[
+        str | None,
+        typer.Option(metavar="DURATION", help="End the test of a fix as inconclusive after this time."),
+    ] = None,
+    job_count: options.JobsOption = None,
     log_node: LogOption = None,
     stop_event: Annotated[
         int | None, typer.Option("--stop-at", metavar="EVENT", min=1, help="Stop at this event count.")
@@ -42,10 +159,16 @@ def run_replay(
 
     Only a campaign id needs the cluster.
     """
-    from forkhunt.explain.replay import describe_replay
+    from forkhunt.explain.replay import describe_fix, describe_replay
     from forkhunt.triage.verification.replay import bind_bundle, replay_bundle
 
-    tracer = Tracer(trace_path, log_node, export, as_json)
+    tracer, timeout_s = (
+        Tracer(trace_path, log_node, export, as_json),
+        parse_duration(timeout) if timeout else None,
+    )
+    replacements, culprit = _parse_replacements(build_arguments or []), culprit and culprit.lower()
+    if expectation and stop_event:
+        raise InputError("--expect needs a whole run; remove --stop-at")
     protocol, other_builds = None, None
 
     def validate_options(opened: OpenBundle) -> None:
@@ -54,6 +177,10 @@ def run_replay(
         tracer.validate_node(opened.scenario)
         if protocol not in (None, opened.bundle.protocol):
             raise InputError(f"{campaign} is for protocol {protocol!r}, not {opened.bundle.protocol!r}")
+        if culprit not in (None, *opened.bundle.builds):
+            raise InputError(
+                f"--culprit {culprit}: expected one of the names {', '.join(opened.bundle.builds)}"
+            )
 
     with ExitStack() as stack:
         if campaign is not None and is_campaign_id(campaign):
@@ -68,15 +195,36 @@ def run_replay(
             use_bundle(
                 bundle_path,
                 prefers_minimized=minimized,
-                needs_payloads=bool(other_builds),
+                needs_payloads=bool(other_builds or replacements),
                 validate=validate_options,
-                builds=other_builds,
+                builds=replacements or other_builds,
             )
         )
-        if other_builds:
-            opened = bind_bundle(opened, other_builds)
-        on_step = tracer.create_callback(stack, opened.protocol, opened.scenario)
-        replay = replay_bundle(opened, other_builds or opened.bundle.builds, repeat, stop_event, on_step)
-    tracer.print_outcome(*describe_replay(opened, replay))
-    if replay.is_own_builds and replay.reproduced_count < repeat and replay.result.ending != "stopped":
+        builds = _replace_builds(other_builds or opened.bundle.builds, replacements)
+        if other_builds or replacements:
+            opened = bind_bundle(opened, builds)
+        with ExitStack() as trace_stack:
+            on_step = tracer.create_callback(trace_stack, opened.protocol, opened.scenario)
+            replay = replay_bundle(opened, builds, repeat, stop_event, on_step)
+        output, lines = describe_replay(opened, replay)
+        is_missed = replay.reproduced_count < repeat and replay.result.ending != "stopped"
+        needs_test = is_missed and not (replay.is_own_builds or replay.reproduced_count)
+        status: FixStatus = "reproduces" if replay.reproduced_count else "inconclusive"
+        if needs_test and as_json:
+            print_progress("\n".join(lines))
+        elif needs_test:
+            tracer.print_outcome(output, lines)
+        if needs_test:
+            fix = _verify_with_progress(
+                opened.bundle, builds, culprit, job_count or get_core_count(), timeout_s
+            )
+            (fix_output, lines), status = describe_fix(fix), fix.status
+            output |= fix_output
+    if needs_test and not as_json:
+        (print_progress if trace_path == STANDARD_OUTPUT else print_text)("\n".join(lines))
+    else:
+        tracer.print_outcome(output if replay.is_own_builds else output | {"fix": status}, lines)
+    if expectation:
+        raise typer.Exit(_EXIT_CODES[status])
+    if replay.is_own_builds and is_missed:
         raise typer.Exit(EXIT_NOT_REPRODUCED)

@@ -47,7 +47,12 @@ def load_campaign(
                 build = load_build(path.parent / build_file.path, build_file.runtime)
                 sources = tuple(sorted({old for old, new in campaign.search.upgrades if new == name != old}))
                 settings = BuildSettings(
-                    campaign.execution, build_file.daemon, build_file.release_of, sources
+                    campaign.execution,
+                    build_file.daemon,
+                    build_file.release_of,
+                    sources,
+                    build_file.client,
+                    build_file.release,
                 )
                 builds[name] = apply_settings(build, settings)
             except InputError as error:

@@ -45,6 +45,19 @@ def _choose_group(
     return random.choice(list(groups.values()))
 
 
+def choose_event(random: Random, events: Sequence[DaemonEvent]) -> DaemonEvent:
+    """Draw a directory and a kind before an occurrence, so that a rare kind is as likely as any."""
+    events = _choose_group(random, events, lambda event: (event.is_file_operation, event.is_request))
+    if events[0].is_file_operation:
+        events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
+        # Just before a sync, a node has sent the most that a power loss can still take back.
+        if random.randrange(3) == 0:
+            events = [event for event in events if event.name == "before_sync"] or events
+    events = _choose_group(random, events, _get_kind)
+    # A burst of occurrences counts as one.
+    return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // ROUND_MS))
+
+
 def take_minority(protocol: Protocol, scenario: Scenario, order: Sequence[int]) -> Nodes:
     """Return as many early nodes of `order` as a quorum can spare, and at least one."""
     weights = protocol.get_initial_weights(scenario)
@@ -85,19 +98,6 @@ class EventFaultGenerator:
     def _list_events(self, start_ms: int, end_ms: float = inf) -> Sequence[DaemonEvent]:
         return [event for event in self._events if start_ms <= event.time_ms <= end_ms] or self._events
 
-    def _choose_event(self, events: Sequence[DaemonEvent]) -> DaemonEvent:
-        """Draw a directory and a kind before an occurrence, so that a rare kind is as likely as any."""
-        random = self._random
-        events = _choose_group(random, events, lambda event: (event.is_file_operation, event.is_request))
-        if events[0].is_file_operation:
-            events = _choose_group(random, events, lambda event: posixpath.dirname(event.detail))
-            # Just before a sync, a node has sent the most that a power loss can still take back.
-            if random.randrange(3) == 0:
-                events = [event for event in events if event.name == "before_sync"] or events
-        events = _choose_group(random, events, _get_kind)
-        # A burst of occurrences counts as one.
-        return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // ROUND_MS))
-
     def _create_crash(self, at: Match, nodes: Nodes, down_ms: int) -> Crash:
         return generate_disk_fault(self._random, Crash(at=at, nodes=nodes, down_ms=down_ms))
 
@@ -108,7 +108,7 @@ class EventFaultGenerator:
 
     def _choose_late_event(self) -> DaemonEvent:
         start_ms = self._random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
-        return self._choose_event(self._list_events(start_ms))
+        return choose_event(self._random, self._list_events(start_ms))
 
     def _list_request_effects(self) -> dict[Hashable, list[DaemonEvent]]:
         """Return the events of all nodes from each request until soon after its end, by template and kind."""
@@ -181,7 +181,7 @@ class EventFaultGenerator:
         events = self._list_events(first_ms - ROUND_MS // 5, first_ms + ROUND_MS // 10)
         if not (events := [event for event in events if event.node in nodes and event.is_file_operation]):
             return self.add_crash()
-        event = self._choose_event(events)
+        event = choose_event(self._random, events)
         crash = self._create_crash(create_match(self._events, event), (event.node,), 1)
         return self._finish(event, (*rules, crash))
 
@@ -214,7 +214,7 @@ class EventFaultGenerator:
         Safety then rests on what the shared nodes remember.
         """
         random, last_ms = self._random, self._fault_times[-1]
-        event = self._choose_event(self._list_events(last_ms + 1, last_ms + 5 * ROUND_MS))
+        event = choose_event(self._random, self._list_events(last_ms + 1, last_ms + 5 * ROUND_MS))
         # A later time lets the messages that follow the event leave or arrive.
         is_before_sync = event.name == "before_sync"
         delay_ms = 0 if is_before_sync else random.choice((0, 0, 1, random.randint(2, ROUND_MS // 8)))

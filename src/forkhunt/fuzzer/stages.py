@@ -7,6 +7,7 @@ from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.cluster_stages import ClusterStage, DaemonStage, DeepStage, OrdinaryStage, SanitizerStage
 from forkhunt.fuzzer.escalation import EscalationStage
 from forkhunt.fuzzer.operands import OperandStage
+from forkhunt.fuzzer.regressions import RegressionStage, has_regression_stage
 from forkhunt.fuzzer.scheduler import Stage
 from forkhunt.fuzzer.scripts.stages import RepairFunction, create_script_stages
 from forkhunt.fuzzer.unit import SearchUnit
@@ -36,6 +37,8 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
         stages[name] = Stage(stage.run_iteration, has_costly_hits=stage_type is DeepStage)
 
     add_cluster_stage("large", OrdinaryStage, options)
+    if has_regression_stage(unit):
+        stages["regressions"] = Stage(RegressionStage(unit).run_iteration)
     if options.strategy in BASELINES:
         return stages
     if small_options := _create_small_options(unit):

@@ -11,7 +11,7 @@ from forkhunt.model.documents import FieldError, KeyPath, convert_value, fold_ca
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import ReportKind
 from forkhunt.model.scenario import MAX_HEIGHTS, MAX_NODES, Record
-from forkhunt.model.settings import ExecutionOptions
+from forkhunt.model.settings import RELEASE_PATTERN, ExecutionOptions
 from forkhunt.model.work import SearchOptions
 
 CAMPAIGN_VERSION: Final = 1
@@ -33,12 +33,17 @@ Minimum = Annotated[int, Meta(ge=1, le=MAX_SEED)]
 
 
 class BuildFile(Record):
-    """`path` is relative to the campaign file. `daemon` includes the campaign's `[daemon]` table."""
+    """`path` is relative to the campaign file. `daemon` includes the campaign's `[daemon]` table.
+
+    `client` is equal for the builds of one client in all campaigns, and `release` orders them.
+    """
 
     path: Annotated[str, Meta(min_length=1, pattern=r"^[^\x00]*$")]
     runtime: RuntimeName = "wasm"
     daemon: Description | None = None
     release_of: str | None = None
+    client: str | None = None
+    release: str | None = None
 
 
 class GateOptions(Record):
@@ -152,7 +157,19 @@ def _convert_description(shared: dict[str, Any] | None, override: object, path: 
 def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) -> BuildFile:
     table = fold_case(convert_value(value, dict[str, Any], path), BuildFile, path)
     override = table.pop("daemon", None)
+    if type(table.get("release")) is int:
+        table["release"] = str(table["release"])
+    if "release" in table and not (
+        isinstance(table["release"], str) and RELEASE_PATTERN.match(table["release"])
+    ):
+        message = (
+            f'expected an integer, or numbers with dots in quotes, as in "3.5.14"; got {table["release"]!a}'
+        )
+        raise FieldError((*path, "release"), message)
     build: BuildFile = convert_value(table, BuildFile, path)
+    if build.client is not None:
+        validate_client_name(build.client.lower(), (*path, "client"))
+        build = structs.replace(build, client=build.client.lower())
     if build.release_of is not None:
         build = structs.replace(build, release_of=build.release_of.lower())
     if override is None and shared is None:
@@ -179,6 +196,10 @@ def _convert_builds(value: object, shared: dict[str, Any] | None) -> dict[str, B
                 ("builds", name, "release_of"),
                 f"expected the name of another build that has no release_of; got {build.release_of!a}",
             )
+        main_client = builds[build.release_of].client or build.release_of if build.release_of else None
+        if main_client and build.client not in (None, main_client):
+            message = f"expected {main_client!a}, the client of its release_of; got {build.client!a}"
+            raise FieldError(("builds", name, "client"), message)
     return dict(sorted(builds.items()))
 
 

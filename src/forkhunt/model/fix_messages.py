@@ -2,7 +2,10 @@
 
 from typing import Final
 
+from msgspec import structs
+
 from forkhunt.model.fixes import EvidenceKind, FixEvidence, FixReason, FixReasonCode
+from forkhunt.model.formatter import format_indexes
 
 _REASONS: Final[dict[FixReasonCode, str]] = {
     "same_cause": "with seed = {seed}, the scenario or a variant of it still shows the bug",
@@ -14,9 +17,11 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
     "no_successor": "no build belongs to the client {clients}; set `client` in the campaign file",
     "shadow_dispute": "on the inputs of the old run, {clients} fails or disagrees with other builds",
     "substitution": "{clients} still shows a problem among the old builds",
-    "missed_upgrade": "the scenario restarts a node into another build, and these builds have no such pair",
+    "repeated_output": "on the inputs of the old run, {clients} still does what the suspected build did",
+    "same_symptom": "with seed = {seed}, these builds still show a {kind}",
+    "tie": "nothing shows which of {clients} was faulty, and these builds can all have its bug",
     "missing_sanitizer": "the report needs a sanitized variant, which {clients} lacks",
-    "missed_nodes": "the run no longer reaches height {height} on the nodes that diverged",
+    "missed_nodes": "the run no longer gets as far on the nodes {nodes}",
     "missed_rules": "the rules with the indexes {rules} fire only on the old builds",
     "missed_transactions": "{clients} accepts none of the transactions that the old build accepted",
     "missed_votes": "no log line of {clients} matches the pattern that showed the violation",
@@ -30,8 +35,8 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
 }
 _EVIDENCE: Final[dict[EvidenceKind, str]] = {
     "shadows": (
-        "in {run_count} trials on the inputs of the old run, every new build reaches the step at which the "
-        "old builds differ, and all agree there"
+        "on the inputs of node {node}, the old builds differ at {time_ms} ms; every new build reaches that "
+        "step, and all agree there, in {run_count} trials with other random numbers and clocks"
     ),
     "timing_independent": (
         "the old builds show the bug in {hit_count} of {run_count} runs with other seeds and clocks, and the "
@@ -41,8 +46,7 @@ _EVIDENCE: Final[dict[EvidenceKind, str]] = {
         "the old builds show this cause in {hit_count} of {run_count} variants, and the new builds in none"
     ),
     "same_events": (
-        "in {hit_count} runs in which the old builds show the bug, the new builds have the same events up to "
-        "that point, and do not show it"
+        "the new builds have the events of the old run, each in the same millisecond, and do not show the bug"
     ),
     "accepted": "it was fixed or closed in an earlier release, and has not returned",
 }
@@ -50,9 +54,14 @@ _EVIDENCE: Final[dict[EvidenceKind, str]] = {
 
 def format_fix_reason(reason: FixReason) -> str:
     """Return a clause that describes `reason`."""
-    return _REASONS[reason.code].format(clients=" and ".join(reason.clients), **dict(reason.fields))
+    fields = {
+        key: format_indexes(value) if isinstance(value, tuple) else value for key, value in reason.fields
+    }
+    return _REASONS[reason.code].format_map(
+        fields | {"clients": " and ".join(reason.clients) or "all builds"}
+    )
 
 
 def format_fix_evidence(evidence: FixEvidence) -> str:
     """Return a clause that describes `evidence`."""
-    return _EVIDENCE[evidence.kind].format(hit_count=evidence.hit_count, run_count=evidence.run_count)
+    return _EVIDENCE[evidence.kind].format_map(structs.asdict(evidence))

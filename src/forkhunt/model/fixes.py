@@ -9,9 +9,9 @@ FixStatus = Literal["fixed", "reproduces", "inconclusive"]
 # These are stored, so a code never changes its meaning.
 FixReasonCode = Literal[
     "same_cause", "divergence", "blocking_report", "rejected", "unreproduced", "unchanged_culprit",
-    "no_successor", "shadow_dispute", "substitution", "missed_upgrade", "missing_sanitizer", "missed_nodes",
+    "no_successor", "shadow_dispute", "substitution", "missing_sanitizer", "missed_nodes", "tie",
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
-    "timeout",
+    "timeout", "repeated_output", "same_symptom",
 ]  # fmt: skip
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]
 
@@ -44,15 +44,20 @@ class FixReason(Record):
 
     code: FixReasonCode
     clients: tuple[str, ...] = ()
-    fields: tuple[tuple[str, int | str], ...] = ()
+    fields: tuple[tuple[str, int | str | tuple[int, ...]], ...] = ()
 
 
 class FixEvidence(Record):
-    """Why one minimized form counts as fixed: `hit_count` of `run_count` runs of the old builds showed it."""
+    """Why one minimized form counts as fixed: `hit_count` of `run_count` runs of the old builds showed it.
+
+    Shadows showed it on the inputs of `node`, in the step at `time_ms`.
+    """
 
     kind: EvidenceKind
     hit_count: int = 0
     run_count: int = 0
+    node: int = 0
+    time_ms: int = 0
 
 
 class FixResult(Record):
@@ -82,9 +87,9 @@ def get_recorded_run(reproduction: Reproduction) -> RecordedRun:
 
 def list_recorded_runs(report: Report) -> list[RecordedRun]:
     """Return the minimized run of `report`, if it has one, and then the original unless that is equal."""
-    runs = [RecordedRun(report.scenario, report.inputs, report.simulator_version)]
+    # Version 1 did not record itself.
+    version = report.simulator_version or 1
+    runs = [RecordedRun(report.scenario, report.inputs, version)]
     if report.minimized_scenario and report.minimized_scenario != report.scenario:
-        runs.insert(
-            0, RecordedRun(report.minimized_scenario, report.minimized_inputs, report.simulator_version)
-        )
+        runs.insert(0, RecordedRun(report.minimized_scenario, report.minimized_inputs, version))
     return runs

@@ -1,5 +1,6 @@
 """The settings that a campaign file gives a build. They are appended to it, so its digest covers them."""
 
+import re
 from typing import Annotated, Final
 
 import msgspec
@@ -17,6 +18,8 @@ MAX_MESSAGE_SIZE: Final = 1 << 23
 TRAILER_NAME: Final = b"forkhunt-settings"
 _SECTION_HEADER_SIZE: Final = 7 + len(TRAILER_NAME)
 _LENGTH_SIZE: Final = 4
+
+RELEASE_PATTERN: Final = re.compile(r"\A[0-9]{1,18}(\.[0-9]{1,18}){0,7}\Z")
 
 
 class ExecutionOptions(Record):
@@ -36,13 +39,21 @@ class ExecutionOptions(Record):
 class BuildSettings(Record):
     """`daemon` replaces the plug-in's daemon interface. `release_of` names another build of the client.
 
-    `upgrades_from` names the builds whose nodes may restart into this one.
+    `upgrades_from` names the builds whose nodes may restart into this one. `client` and `release` are as in
+    the campaign file.
     """
 
     execution: ExecutionOptions = ExecutionOptions()
     daemon: Description | None = None
     release_of: str | None = None
     upgrades_from: tuple[str, ...] = ()
+    client: str | None = None
+    release: Annotated[str, Meta(pattern=RELEASE_PATTERN.pattern)] | None = None
+
+
+def parse_release(release: str) -> tuple[int, ...]:
+    """Return the numbers of `release`, by which the releases of one client are ordered."""
+    return tuple(map(int, release.split(".")))
 
 
 def encode_trailer(settings: BuildSettings) -> bytes:

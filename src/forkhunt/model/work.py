@@ -38,6 +38,8 @@ class StageWeights(Record):
     escalation: Weight = 120
     single_node: Weight = 12
     lift: Weight = 30
+    # Only a fifth of the units have this stage, so it gets about 5% of a campaign.
+    regressions: Weight = 50
 
 
 class FeedbackSources(Record):
@@ -342,6 +344,9 @@ class Engine(typing.Protocol):
 
     def recheck(self, request: RecheckRequest, old_builds: Mapping[str, Build]) -> RecheckResult:
         """Test whether a finding that was saved on `old_builds` is fixed on these builds."""
+
+    def verify(self, request: VerifyRequest, old_builds: Mapping[str, Build]) -> VerifyResult:
+        """Test whether a finding or report that was saved on `old_builds` is fixed on these builds."""
 
     def rerun(self, request: RerunRequest) -> ExploreResult:
         """Run earlier hits, submitted scenarios or reports, with each build in each role it may have."""

@@ -11,6 +11,9 @@
 #ifndef ID_SHIFT
 #define ID_SHIFT 0
 #endif
+#ifndef STEP_US
+#define STEP_US 20000
+#endif
 #ifndef FAULT_HEIGHT
 #define FAULT_HEIGHT 4
 #endif
@@ -25,7 +28,7 @@ int main(void) {
         clock_gettime(CLOCK_REALTIME, &now);
         state.id = (now.tv_sec - 1) % 100 * 1000 + now.tv_nsec / 1000000 + ID_SHIFT, state.height = 0;
     }
-    while (usleep(20000), ++state.height) {
+    while (usleep(STEP_US), ++state.height) {
         long value = 1000 * state.id + 10 * state.height;
 #ifdef RARE_BUG
         if (state.height == FAULT_HEIGHT && state.id == 0) FAULT;

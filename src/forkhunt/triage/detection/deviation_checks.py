@@ -5,7 +5,6 @@ different states. Between steps, everything that a build has published is durabl
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain
 from typing import NamedTuple
 
 from msgspec import structs
@@ -94,24 +93,6 @@ def list_suspects(clients: Sequence[str], other_clients: Sequence[str]) -> tuple
     if len(clients) == len(other_clients):
         return tuple(sorted({*clients, *other_clients}))
     return tuple(sorted(clients if len(clients) < len(other_clients) else other_clients))
-
-
-def list_rule_breaking_side(
-    simulator: Simulator, scenario: Scenario, deviation: Deviation
-) -> tuple[str, ...]:
-    """Return the side of `deviation` whose builds break a safety rule in that step, if only one side does."""
-
-    def breaks_rule(client: str) -> bool:
-        violations = simulator.run(replace_client(scenario, (deviation.node,), client)).violations
-        return any(
-            (item.node, item.time_ms, item.client) == (deviation.node, deviation.time_ms, client)
-            and not item.other_suspects
-            for item in violations
-        )
-
-    sides = deviation.clients, deviation.other_clients
-    breaking = set(filter(breaks_rule, chain(*sides)))
-    return next((side for side in sides if set(side) == breaking), ())
 
 
 def get_minority_client(deviation: Deviation) -> str:

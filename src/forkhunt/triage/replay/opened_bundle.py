@@ -11,6 +11,7 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Reproduction
+from forkhunt.model.fixes import get_recorded_run, list_recorded_runs
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
@@ -88,31 +89,27 @@ def _decode_bundle(
     needs_payloads: bool,
     has_other_builds: bool = False,
 ) -> OpenBundle:
-    from forkhunt.simulator.simulator import SIMULATOR_VERSION
     from forkhunt.triage.replay.inputs.replay import load_recorded_inputs
 
     reproduction, report = (bundle.minimized if prefers_minimized else None) or bundle.original, bundle.report
     if reproduction is not None:
-        encoded, inputs = reproduction.scenario, reproduction.inputs
+        run = get_recorded_run(reproduction)
     else:
         assert report is not None  # `Bundle` guarantees it.
-        encoded, inputs = report.scenario, report.inputs
-        if prefers_minimized and report.minimized_scenario is not None:
-            encoded, inputs = report.minimized_scenario, report.minimized_inputs
+        run = list_recorded_runs(report)[0 if prefers_minimized else -1]
     protocol = load_protocol(bundle.protocol)
-    if not inputs and bundle.protocol_version != protocol.version:
+    if not run.inputs and bundle.protocol_version != protocol.version:
         raise InputError(
             f"bundle {path} has no recorded inputs, so it needs version {bundle.protocol_version} of the "
             f"{protocol.name} plug-in; version {protocol.version} is installed. With version "
             f"{bundle.protocol_version}, `forkhunt minimize` writes a bundle that every version replays"
         )
     try:
-        version = SIMULATOR_VERSION if reproduction is None else reproduction.simulator_version
         protocol, scenario = load_recorded_inputs(
             protocol,
-            encoded,
-            inputs,
-            version,
+            run.scenario,
+            run.inputs,
+            run.simulator_version,
             needs_payloads=needs_payloads,
             has_other_builds=has_other_builds,
         )

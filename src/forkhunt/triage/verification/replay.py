@@ -1,11 +1,15 @@
 """Replays a bundle, on its own builds or on others, and defines when it has reproduced."""
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import closing
 from functools import partial
 from typing import NamedTuple
 
+from forkhunt.files.bundle import Bundle
+from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
-from forkhunt.model.work import RECHECK_EVENT_BUDGET
+from forkhunt.model.fixes import FixResult, FixTarget
+from forkhunt.model.work import VerifyRequest
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
@@ -16,30 +20,49 @@ from forkhunt.triage.replay.opened_bundle import OpenBundle
 from forkhunt.triage.replay.reproduction import is_reproduced
 from forkhunt.triage.unit_result import observe_task
 from forkhunt.triage.verification.binding import bind_scenario
-from forkhunt.triage.verification.fix_verification import FixCheck, FixVerifier
 from forkhunt.triage.verification.lineage import Lineage
+from forkhunt.triage.verification.parallel import TrialPool
+from forkhunt.triage.verification.trials import Trial, TrialRunner
+from forkhunt.triage.verification.verifier import verify_fix
 
 
 class Replay(NamedTuple):
-    """`result` is that of the first replay. There is a `fix_check` if other builds never reproduced."""
+    """`result` is that of the first replay."""
 
     result: RunResult
     replay_count: int
     reproduced_count: int
     is_own_builds: bool
-    fix_check: FixCheck | None
 
 
 def bind_bundle(opened: OpenBundle, builds: Mapping[str, Build]) -> OpenBundle:
     """Return `opened` with the client names of `builds`, under a binding that diverges if there is one."""
-    simulator = create_simulator(opened.protocol, builds)
-    old_digests = {name: build.digest for name, build in opened.bundle.builds.items()}
-    bindings = Lineage(opened.bundle.builds, builds).list_bindings(opened.bundle.builds)
-    scenarios = list(bind_scenario(simulator, old_digests, opened.scenario, bindings))
+    simulator, lineage = create_simulator(opened.protocol, builds), Lineage(opened.bundle.builds, builds)
+    bindings = lineage.list_bindings(lineage.old)
+    scenarios = list(bind_scenario(simulator, lineage.old_digests, opened.scenario, bindings))
     diverging = (
         scenario for scenario in scenarios if len(scenarios) > 1 and simulator.run(scenario).divergences
     )
     return opened._replace(scenario=next(diverging, scenarios[0]))
+
+
+def verify_bundle(
+    bundle: Bundle,
+    builds: Mapping[str, Build],
+    culprit: str | None,
+    process_count: int,
+    on_trial: Callable[[Trial], None],
+) -> FixResult:
+    """Test, as the gate does, whether `builds` fix the item of `bundle`. `on_trial` shows the progress."""
+    forms = tuple(filter(None, (bundle.minimized, bundle.original)))
+    request = VerifyRequest(FixTarget(bundle.cause, forms[:1], forms[1:], bundle.report, culprit))
+    simulator = create_simulator(load_protocol(bundle.protocol), builds)
+    runner = TrialRunner(simulator, bundle.builds, request)
+    with (
+        closing(TrialPool(runner, bundle.builds, process_count, on_trial)) as pool,
+        observe_task(simulator, earlier_causes=runner.causes) as builder,
+    ):
+        return verify_fix(runner, builder, pool.map_trials)
 
 
 def replay_bundle(
@@ -62,16 +85,7 @@ def replay_bundle(
         for index in range(replay_count)
     ]
     reproduced_count = _count_reproduced(simulator, opened, results, is_own_builds)
-    check = None
-    if not is_own_builds and reproduced_count == 0 and results[0].ending != "stopped":
-        verifier = FixVerifier(simulator, bundle.builds)
-        with observe_task(simulator, earlier_causes=verifier.bind_cause(bundle.cause)) as builder:
-            if bundle.report is not None:
-                check = verifier.verify_report_fix(builder, bundle.report, RECHECK_EVENT_BUDGET)
-            else:
-                reproductions = list(filter(None, (bundle.minimized, bundle.original)))
-                check = verifier.verify_fix(builder, bundle.cause, reproductions, RECHECK_EVENT_BUDGET)
-    return Replay(results[0], replay_count, reproduced_count, is_own_builds, check)
+    return Replay(results[0], replay_count, reproduced_count, is_own_builds)
 
 
 def _count_reproduced(

@@ -6,6 +6,7 @@ from functools import cached_property, partial
 from typing import Any, NoReturn
 
 from forkhunt.model.errors import InputError
+from forkhunt.model.fixes import RecordedRun
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.protocol import Adversary, HeaderLayout, History, Message, Protocol
 from forkhunt.model.revision import CURRENT_REVISION
@@ -277,19 +278,14 @@ def load_recorded_inputs(
 
 
 def apply_recorded_inputs(
-    simulator: Simulator,
-    encoded: bytes,
-    inputs: bytes,
-    simulator_version: int = SIMULATOR_VERSION,
-    *,
-    has_other_builds: bool = False,
+    simulator: Simulator, run: RecordedRun, *, has_other_builds: bool = False
 ) -> tuple[Simulator, Scenario]:
-    """Return a copy of `simulator` that replays `inputs`, and the scenario that `encoded` holds.
+    """Return a copy of `simulator` that replays the inputs of `run`, and its scenario.
 
     The builds can be any. The scenario gets the recorded genesis and transactions, also with another
     seed, other clients or fewer rules, and the live adversary once the run differs from the recording.
     """
     protocol, scenario = load_recorded_inputs(
-        simulator.protocol, encoded, inputs, simulator_version, has_other_builds=has_other_builds
+        simulator.protocol, run.scenario, run.inputs, run.simulator_version, has_other_builds=has_other_builds
     )
     return simulator.copy_with_protocol(protocol), scenario

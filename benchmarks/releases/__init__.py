@@ -1,0 +1,1 @@
+"""The test of a fix on seeded pairs of releases."""

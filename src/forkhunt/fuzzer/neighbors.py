@@ -1,0 +1,128 @@
+"""Generates variants of the scenarios of earlier findings and reports (docs/fixing.md).
+
+A release can move a bug to other times, block ids or file operations, so the variants change those too.
+"""
+
+from collections.abc import Callable, Sequence
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer.event_faults import choose_event, create_match
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.header import generate_seed
+from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.scenario import (
+    EPOCH_MS,
+    MAX_HEIGHTS,
+    MAX_RULES,
+    Crash,
+    Rule,
+    Scenario,
+    Skew,
+    add_rules,
+    remove_rules,
+    replace_rule,
+)
+from forkhunt.model.upgrades import list_intended_upgrades, remove_added_upgrades
+from forkhunt.model.work import SearchOptions
+from forkhunt.simulator.simulator import Simulator
+
+# The limit of `Milliseconds`.
+_MAX_TIME_MS: Final = 86_400_000
+_MAX_SCALE_EXPONENT: Final = 4
+_MAX_SKEW_EXPONENT: Final = 17
+_SKEW_PROBABILITY: Final = 0.75
+_MAX_SHIFT_SKEW_MS: Final = 1000
+_MAX_SHIFT_DELAY_MS: Final = 7
+_MAX_ADDED_HEIGHT_COUNT: Final = 3
+_CRASH_MOVE_WEIGHT: Final = 3
+
+
+def _skew_clocks(scenario: Scenario, offset_ms: int) -> Scenario:
+    """Other timestamps give other block ids, which another seed alone need not."""
+    skew = Skew(nodes=tuple(range(len(scenario.clients) + len(scenario.twins))), offset_ms=offset_ms)
+    return add_rules(scenario, [skew]) if len(scenario.rules) < MAX_RULES else scenario
+
+
+def _scale_time(time_ms: int, scale: float, limit_ms: int = _MAX_TIME_MS) -> int:
+    """Return `time_ms` times `scale`, within `limit_ms` of 0. Only 0 gives 0, which can disable a rule."""
+    magnitude_ms = min(max(1, round(abs(time_ms) * scale)), limit_ms)
+    return magnitude_ms * ((time_ms > 0) - (time_ms < 0))
+
+
+def _scale_rule(rule: Rule, scale: float) -> Rule:
+    limit_ms = EPOCH_MS if isinstance(rule, Skew) else _MAX_TIME_MS
+    names = (name for name in rule.__struct_fields__ if name.endswith("_ms"))
+    times_ms = {name: _scale_time(getattr(rule, name), scale, limit_ms) for name in names}
+    at = structs.replace(rule.at, time_ms=_scale_time(rule.at.time_ms, scale))
+    return structs.replace(rule, at=at, **times_ms)
+
+
+def _extend_rule(rule: Rule, delay_ms: int) -> Rule:
+    names = (name for name in ("duration_ms", "down_ms") if getattr(rule, name, 0))
+    return structs.replace(
+        rule, **{name: min(getattr(rule, name) + delay_ms, _MAX_TIME_MS) for name in names}
+    )
+
+
+def shift_timing(random: Random, scenario: Scenario) -> Scenario:
+    """Return `scenario` with another seed, another wall clock, and faults that last slightly longer.
+
+    An unrelated edit of a client has the same effects. The rules keep their indexes.
+    """
+    delay_ms = random.randint(1, _MAX_SHIFT_DELAY_MS)
+    rules = tuple(_extend_rule(rule, delay_ms) for rule in scenario.rules)
+    shifted = structs.replace(scenario, seed=generate_seed(random), rules=rules)
+    return _skew_clocks(shifted, random.randint(1, _MAX_SHIFT_SKEW_MS))
+
+
+class NeighborGenerator:
+    """Draws variants of `parents`, which have the client names of `simulator`."""
+
+    def __init__(self, random: Random, simulator: Simulator, parents: Sequence[Scenario]) -> None:
+        self._random, self._simulator, self._parents = random, simulator, parents
+        # Variants of the smallest parents are the cheapest, and have the least to break.
+        self._weights = [1 / (len(parent.clients) ** 2 * parent.heights) for parent in parents]
+
+    def generate_variant(self) -> Scenario:
+        """Return the next variant. For a daemon, this can run its parent."""
+        random = self._random
+        [parent] = random.choices(self._parents, self._weights)
+        mutations: list[Callable[[Scenario], Scenario]] = [self._mutate_scenario, lambda scenario: scenario]
+        if parent.rules:
+            mutations.append(self._scale_times)
+        if self._simulator.protocol.has_connections and any(isinstance(rule, Crash) for rule in parent.rules):
+            mutations += [self._move_crashes] * _CRASH_MOVE_WEIGHT
+        variant = random.choice(mutations)(parent)
+        if random.random() < _SKEW_PROBABILITY:
+            variant = _skew_clocks(variant, int(2 ** random.uniform(0, _MAX_SKEW_EXPONENT)))
+        return structs.replace(variant, seed=generate_seed(random))
+
+    def _mutate_scenario(self, scenario: Scenario) -> Scenario:
+        simulator = self._simulator
+        options = SearchOptions(upgrades=tuple(sorted(list_intended_upgrades(scenario))))
+        generator = Generator(self._random, simulator.protocol, simulator.client_names, options)
+        return Mutator(generator).mutate(scenario)
+
+    def _scale_times(self, scenario: Scenario) -> Scenario:
+        """One factor for all rules keeps their order."""
+        scale = 2 ** self._random.uniform(-_MAX_SCALE_EXPONENT, _MAX_SCALE_EXPONENT)
+        return structs.replace(scenario, rules=tuple(_scale_rule(rule, scale) for rule in scenario.rules))
+
+    def _move_crashes(self, parent: Scenario) -> Scenario:
+        """Move one crash, and each that does not fire, to an event of the run without that crash."""
+        random, run = self._random, self._simulator.run
+        heights = min(parent.heights + random.randint(0, _MAX_ADDED_HEIGHT_COUNT), MAX_HEIGHTS)
+        scenario = structs.replace(parent, heights=heights)
+        crashes = {index: rule for index, rule in enumerate(scenario.rules) if isinstance(rule, Crash)}
+        chosen_index = random.choice(list(crashes))
+        for index, rule in crashes.items():
+            if index != chosen_index and index in run(scenario).fired_rules:
+                continue
+            all_events = run(remove_rules(scenario, [index])).events
+            if events := [event for event in all_events if event.node in rule.nodes]:
+                at = create_match(all_events, choose_event(random, events))
+                scenario = replace_rule(scenario, index, structs.replace(rule, at=at))
+        return remove_added_upgrades(scenario, parent)

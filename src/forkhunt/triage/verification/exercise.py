@@ -1,0 +1,174 @@
+"""Tests whether a run of the new builds faced what made an old run show its bug.
+
+A run of a daemon can also pass because a fault never fired, a transaction was refused, a log line was
+reworded, or a value was never reported.
+"""
+
+import re
+from collections.abc import Collection
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from forkhunt.model import abi
+from forkhunt.model.events import DaemonEvent
+from forkhunt.model.fixes import FixReason
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.segment import RESULTS_SEPARATOR
+from forkhunt.model.violation import Violation
+from forkhunt.observers.symptoms import is_fork
+from forkhunt.simulator.history import decode_finalization
+from forkhunt.simulator.memory import read_payload
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.result import ClientFailure, RunResult
+from forkhunt.simulator.run import Run
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.detection.reports import ReportEvidence
+
+# The log patterns that the rule monitor reads.
+_VOTE_EVENT: Final = re.compile(r"prevote|precommit|leader|vote\d+")
+
+
+class ObservedRun(NamedTuple):
+    """A run. For daemons, `values` has when a node first reported each value, by node and height."""
+
+    scenario: Scenario
+    result: RunResult
+    values: dict[tuple[int, int], dict[bytes, int]]
+
+
+class OldHit(NamedTuple):
+    """A run of the old builds, and the `evidence` of the item in it. None stands for the whole run."""
+
+    scenario: Scenario
+    result: RunResult
+    evidence: ReportEvidence | None
+
+
+def observe_run(simulator: Simulator, scenario: Scenario) -> ObservedRun:
+    """Run `scenario`."""
+    values: dict[tuple[int, int], dict[bytes, int]] = {}
+
+    def read_values(run: Run, result: RunResult) -> RunResult:
+        records = run.memory.get_records()
+        for index in np.flatnonzero(records["kind"] == abi.FINALIZE):
+            report = decode_finalization(int(records[index]["node"]), "", read_payload(records[index]))
+            values.setdefault((report.node, report.height), {}).setdefault(
+                report.value, int(records[index]["time"])
+            )
+        return result
+
+    observers = [read_values] if simulator.protocol.has_connections else []
+    return ObservedRun(scenario, simulator.run(scenario, observers=observers), values)
+
+
+def _has_results(value: bytes) -> bool:
+    _, separator, results = value.rpartition(RESULTS_SEPARATOR)
+    return bool(separator and results)
+
+
+def _has_values(protocol: Protocol, divergence: Divergence, height: int, new: ObservedRun) -> bool:
+    """Test whether a node of each side reports the part of the value that differed in `divergence`."""
+    is_forking = is_fork(protocol, divergence)
+    return all(
+        any(
+            is_forking or _has_results(value) or not _has_results(side.value)
+            for node in side.nodes
+            for value in new.values.get((node, height), ())
+        )
+        for side in divergence.sides
+    )
+
+
+def _has_votes(old: OldHit, violation: Violation, new: ObservedRun) -> bool:
+    """Test whether the node of `violation` still logs the votes that showed it."""
+    step = violation.node, violation.time_ms
+    names = {item.name for item in old.result.events if (item.node, item.time_ms) == step}
+    logged = {item.name for item in new.result.events if item.node == violation.node}
+    return all(name in logged for name in names if _VOTE_EVENT.fullmatch(name))
+
+
+def _list_expected_heights(protocol: Protocol, old: OldHit) -> dict[int, int]:
+    """Return, by node, the height that it must reach to be past the bug."""
+    # A run ends at `heights`, although nodes can go on while others lag.
+    limit = old.scenario.heights
+    match old.evidence:
+        case Divergence(height=height, sides=sides):
+            failed = {failure.node for failure in old.result.failures}
+            return {node: min(height, limit) for side in sides for node in side.nodes if node not in failed}
+        case ClientFailure(node=node) if protocol.has_connections:
+            return {node: min(max(old.result.finalized_heights.values(), default=1), limit)}
+    return {}
+
+
+def list_missed_inputs(
+    protocol: Protocol, old: OldHit, new: ObservedRun, rule_indexes: Collection[int], clients: tuple[str, ...]
+) -> list[FixReason]:
+    """Return what `old` had and `new` lacks. Only `rule_indexes` must fire. `clients` are for messages."""
+    reasons = []
+    heights = {**new.result.faulty_finalized_heights, **new.result.finalized_heights}
+    expected_heights = _list_expected_heights(protocol, old)
+    if missed := sorted(node for node, height in expected_heights.items() if heights.get(node, 0) < height):
+        reasons.append(FixReason("missed_nodes", fields=(("nodes", tuple(missed)),)))
+    if not protocol.has_connections:
+        return reasons
+    if rules := sorted(old.result.fired_rules.intersection(rule_indexes) - new.result.fired_rules):
+        reasons.append(FixReason("missed_rules", fields=(("rules", tuple(rules)),)))
+    old_clients = {old.scenario.clients[node] for node in old.result.accepting_nodes}
+    if old_clients - {old.scenario.clients[node] for node in new.result.accepting_nodes}:
+        reasons.append(FixReason("missed_transactions", clients))
+    if isinstance(old.evidence, Violation) and not _has_votes(old, old.evidence, new):
+        reasons.append(FixReason("missed_votes", clients))
+    if isinstance(old.evidence, Divergence) and not missed:
+        height = min(old.evidence.height, old.scenario.heights)
+        if not _has_values(protocol, old.evidence, height, new):
+            reasons.append(FixReason("missed_values", fields=(("height", height),)))
+    return reasons
+
+
+def _list_first_times(run: ObservedRun) -> dict[int, dict[bytes, int]]:
+    """Return, by height, when any node first reported each value."""
+    by_height: dict[int, dict[bytes, int]] = {}
+    for (_, height), values in run.values.items():
+        times_ms = by_height.setdefault(height, {})
+        times_ms.update(
+            {value: min(time_ms, times_ms.get(value, time_ms)) for value, time_ms in values.items()}
+        )
+    return by_height
+
+
+def has_same_events(evidence: ReportEvidence | None, old: ObservedRun, new: ObservedRun) -> bool:
+    """Test whether daemons logged, wrote and reported the same in both runs, until `old` had `evidence`.
+
+    Each event must keep its millisecond, and a thread schedule depends only on system calls. So the new
+    builds were in the state of the old ones, and no shift in timing can have hidden the bug.
+    """
+    old_times = _list_first_times(old)
+    if isinstance(evidence, Divergence):
+        times_ms = old_times.get(evidence.height, {})
+        end_ms = max(times_ms.get(side.value, old.result.duration_ms) for side in evidence.sides)
+    elif isinstance(evidence, ClientFailure | Violation):
+        end_ms = evidence.time_ms
+    else:
+        return False
+    # What a torn write leaves depends on its bytes, which no event has.
+    if any(
+        isinstance(rule, Crash) and (rule.disk == "tear" or rule.torn_writes) for rule in old.scenario.rules
+    ):
+        return False
+
+    def list_events(result: RunResult) -> list[DaemonEvent]:
+        """A log line can have the faulty value."""
+        events = (item for item in result.events if item.time_ms < end_ms)
+        return [item if item.is_file_operation else item._replace(detail="") for item in events]
+
+    # Other values, such as block ids, can be what the bug needs.
+    has_old_values = all(
+        value in old_times.get(height, ())
+        for height, values in _list_first_times(new).items()
+        for value, time_ms in values.items()
+        if time_ms < end_ms
+    )
+    events = list_events(old.result)
+    return bool(events) and has_old_values and events == list_events(new.result)

@@ -1,0 +1,254 @@
+"""The runs of a test of a fix. A trial depends only on its request, so any process can run it."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from random import Random
+from typing import Literal, NamedTuple
+
+from msgspec import structs
+
+from forkhunt.fuzzer.neighbors import NeighborGenerator, shift_timing
+from forkhunt.model.build import Build
+from forkhunt.model.dictionary import DictionaryRandom
+from forkhunt.model.errors import InputError
+from forkhunt.model.finding import Cause, Reproduction
+from forkhunt.model.fixes import FixReason, RecordedRun, get_recorded_run, list_recorded_runs
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.work import VerifyRequest
+from forkhunt.observers.constants import load_dictionary
+from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.runtimes.work_clock import WorkBudget, exclude_work
+from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.result import Hit, RunResult
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
+from forkhunt.triage.replay.reproduction import find_divergence
+from forkhunt.triage.substitution import list_scenario_clients
+from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.verification.binding import Binding, bind_scenario
+from forkhunt.triage.verification.build_comparison import BuildComparison
+from forkhunt.triage.verification.culprits import Roles
+from forkhunt.triage.verification.exercise import OldHit, has_same_events, list_missed_inputs, observe_run
+from forkhunt.triage.verification.forms import FindingForm, Form, ReportForm
+from forkhunt.triage.verification.problems import ProblemFilter
+from forkhunt.triage.verification.rerun import bind_all_roles
+
+
+class Trial(NamedTuple):
+    """The variant `number` of the form at `form_index`.
+
+    A "search" variant runs on the new builds. The others run on the old builds and, if they show the item
+    there, on the new ones: "recorded" is the form itself, "timing" only shifts its timing, and "masked" is
+    any variant whose hit the item's mask removes.
+    """
+
+    kind: Literal["search", "recorded", "timing", "masked"]
+    form_index: int
+    number: int = 0
+
+
+class TrialResult(NamedTuple):
+    """`problems` contradict a fix. If the old builds show the item, the new ones lack `missed_inputs`.
+
+    `has_same_events` is as in exercise.py, and `is_saturated` as in problems.py.
+    """
+
+    problems: tuple[FixReason, ...] = ()
+    is_hit: bool = False
+    missed_inputs: tuple[FixReason, ...] = ()
+    has_same_events: bool = False
+    is_saturated: bool = False
+    work: int = 0
+
+
+class _Cluster(NamedTuple):
+    """`scenario` on `simulator`, with the new builds `successors` as culprits.
+
+    With `old_roles`, the other builds are old ones, and all have their old names.
+    """
+
+    simulator: Simulator
+    scenario: Scenario
+    successors: tuple[str, ...]
+    old_roles: tuple[str, ...] = ()
+
+
+def _bind_cause(cause: Cause, binding: Binding) -> Cause:
+    # Its classes are those of hits on other builds.
+    return structs.replace(cause.rename_clients(binding), hit_classes=())
+
+
+class TrialRunner:
+    """Runs the target of `request`, which was saved on `old_builds`, on the builds of `simulator`.
+
+    `forms` and `roles` have one item for each minimized form that the plug-in accepts.
+    """
+
+    def __init__(self, simulator: Simulator, old_builds: Mapping[str, Build], request: VerifyRequest) -> None:
+        self.request, self.comparison = request, BuildComparison(simulator, old_builds)
+        target, old_simulator = request.target, self.comparison.old_simulator
+        self._reproductions = {
+            get_recorded_run(item): item for item in (*target.minimized, *target.originals)
+        }
+        self.runs = list_recorded_runs(target.report) if target.report else list(self._reproductions)
+        if not self.runs:
+            raise ValueError("a FixTarget needs a report or a reproduction")
+        self.minimized_runs = self.runs[: max(1, len(set(map(get_recorded_run, target.minimized))))]
+        self.forms: list[Form] = []
+        self.roles: list[Roles] = []
+        for run in self.minimized_runs:
+            try:
+                scenario = apply_recorded_inputs(old_simulator, run)[1]
+            except InputError:
+                continue  # Its replay reports that.
+            roles = Roles(
+                self.comparison.lineage, target, scenario, is_daemon=simulator.protocol.has_connections
+            )
+            self.roles.append(roles)
+            self.forms.append(
+                ReportForm(old_simulator, run, target.report, roles.culprits)
+                if target.report
+                else FindingForm(old_simulator, self._reproductions[run], roles.culprits)
+            )
+        bindings = [binding for roles in self.roles for binding in roles.list_bindings()]
+        cause = None if target.report else target.cause
+        self.causes = list(dict.fromkeys(_bind_cause(cause, binding) for binding in bindings if cause))
+        self._parents: dict[int, list[Scenario]] = {}
+        self._filter: ProblemFilter | None = None
+
+    @contextmanager
+    def use_builder(self, builder: UnitResultBuilder) -> Iterator[ProblemFilter]:
+        """Within the block, `builder` gets all runs of the new builds. It must know `causes`."""
+        protocol = builder.simulator.protocol
+        hits = (form.hit for form in self.forms if isinstance(form, FindingForm))
+        divergences = (hit.evidence for hit in hits if hit and isinstance(hit.evidence, Divergence))
+        differences = {item.difference for each in divergences for item in list_symptoms(protocol, each)}
+        successors = frozenset().union(*(roles.successors for roles in self.roles))
+        self._filter = ProblemFilter(builder, self.request.target, self.causes, differences, successors)
+        yield self._filter
+        self._filter = None
+
+    def list_parents(self, form_index: int) -> list[Scenario]:
+        """Return the form under each binding in which a successor has the role of a culprit."""
+        if form_index not in self._parents:
+            self._parents[form_index] = list(self._bind_variant(form_index, self.forms[form_index].scenario))
+        return self._parents[form_index]
+
+    def replay_run(self, run: RecordedRun) -> list[FixReason]:
+        """Run a stored scenario with each new build in each role, until a run has problems."""
+        assert self._filter is not None
+        lineage, is_minimized = self.comparison.lineage, run in self.minimized_runs
+        simulator, scenario = apply_recorded_inputs(self.comparison.simulator, run, has_other_builds=True)
+        form = next((form for form in self.forms if form.run == run), None)
+        problems: list[FixReason] = []
+        bindings = [binding for roles in self.roles for binding in roles.list_bindings()]
+        variants = bind_scenario(simulator, lineage.old_digests, scenario, bindings) if bindings else {}
+        others = bind_all_roles(simulator, lineage.old_digests, lineage, scenario)
+        for variant, binding in (variants | others | variants).items():
+            self._filter.builder.sink.start_submitted_scenario()
+            result = simulator.run(variant)
+            if (reproduction := self._reproductions.get(run)) and self._add_recorded_hit(
+                reproduction, binding, variant, result
+            ):
+                return self._filter.list_problems(variant)
+            problems += self._filter.check_run(simulator, variant, result, is_strict=is_minimized)
+            if not problems and form and form.is_shown_by(simulator, variant, scenario, result):
+                problems.append(self._describe_recurrence(variant))
+            if problems:
+                break
+        return problems
+
+    def run_trial(self, trial: Trial) -> TrialResult:
+        """Run `trial`. A variant that the plug-in or a runtime refuses has no result."""
+        assert self._filter is not None
+        budget, outcome = WorkBudget(0), TrialResult()
+        with suppress(InputError):
+            outcome = self._search_variant(trial) if trial.kind == "search" else self._compare_builds(trial)
+        return outcome._replace(is_saturated=self._filter.is_saturated, work=max(1, budget.spent))
+
+    def _create_random(self, trial: Trial, simulator: Simulator) -> Random:
+        with exclude_work():
+            constants = load_dictionary(simulator) if trial.kind != "timing" else ()
+        return DictionaryRandom(f"{self.request.seed} {tuple(trial)}", constants)
+
+    def _search_variant(self, trial: Trial) -> TrialResult:
+        assert self._filter is not None
+        simulator = self.comparison.simulator
+        random = self._create_random(trial, simulator)
+        variant = NeighborGenerator(random, simulator, self.list_parents(trial.form_index)).generate_variant()
+        return TrialResult(tuple(self._filter.check_run(simulator, variant, simulator.run(variant))))
+
+    def _find_old_hit(self, trial: Trial) -> OldHit | None:
+        form = self.forms[trial.form_index]
+        if trial.kind == "recorded":
+            return form.hit
+        simulator = self.comparison.apply_new_clock(form.simulator)
+        random = self._create_random(trial, self.comparison.old_simulator)
+        if trial.kind == "timing":
+            return form.find_hit(simulator, shift_timing(random, form.scenario))
+        generator = NeighborGenerator(random, simulator, [form.scenario])
+        return form.find_masked_hit(simulator, shift_timing(random, generator.generate_variant()))
+
+    def _compare_builds(self, trial: Trial) -> TrialResult:
+        """Each successor needs one cluster in which it faces the inputs of the old hit."""
+        assert self._filter is not None
+        if (hit := self._find_old_hit(trial)) is None:
+            return TrialResult()
+        form, protocol = self.forms[trial.form_index], self.comparison.simulator.protocol
+        is_following = protocol.has_connections and trial.kind == "recorded"
+        old_run = observe_run(form.simulator, hit.scenario) if is_following else None
+        rule_indexes = form.hit.result.fired_rules if form.hit else ()
+        missed: dict[str, list[FixReason]] = {}
+        following: set[str] = set()
+        for simulator, scenario, successors, old_roles in self._list_clusters(trial.form_index, hit.scenario):
+            run = observe_run(simulator, scenario)
+            if old_roles and form.has_problem(simulator, scenario, run.result, old_roles):
+                return TrialResult((FixReason("substitution", successors),), is_hit=True)
+            if not old_roles:
+                if problems := self._filter.check_run(simulator, scenario, run.result):
+                    return TrialResult(tuple(problems), is_hit=True)
+                if form.is_shown_by(simulator, scenario, hit.scenario, run.result):
+                    return TrialResult((self._describe_recurrence(scenario),), is_hit=True)
+            reasons = list_missed_inputs(protocol, hit, run, rule_indexes, successors)
+            for name in successors:
+                missed[name] = min(missed.get(name, reasons), reasons, key=len)
+            if old_run and not reasons and has_same_events(hit.evidence, old_run, run):
+                following.update(successors)
+        missed_inputs = tuple(dict.fromkeys(reason for reasons in missed.values() for reason in reasons))
+        if not missed:
+            missed_inputs = (FixReason("no_successor", tuple(form.culprits)),)
+        return TrialResult((), True, missed_inputs, bool(following) and following == missed.keys())
+
+    def _bind_variant(self, form_index: int, variant: Scenario) -> dict[Scenario, Binding]:
+        comparison, bindings = self.comparison, self.roles[form_index].list_bindings()
+        return bind_scenario(comparison.simulator, comparison.lineage.old_digests, variant, bindings)
+
+    def _list_clusters(self, form_index: int, variant: Scenario) -> Iterator[_Cluster]:
+        """Yield the clusters of new builds, and those of step 4 in docs/fixing.md, for the old `variant`."""
+        form, roles = self.forms[form_index], self.roles[form_index]
+        simulator = apply_recorded_inputs(self.comparison.simulator, form.run, has_other_builds=True)[0]
+        culprits = sorted(list_scenario_clients(variant).intersection(roles.culprits)) or roles.culprits
+        for scenario, binding in self._bind_variant(form_index, variant).items():
+            # Without the files of the old source, a run shows nothing about an upgrade.
+            successors = () if roles.upgrades else sorted({binding[name] for name in culprits})
+            yield _Cluster(simulator, scenario, tuple(successors))
+        for replacement in roles.list_substitutions():
+            mixed = self.comparison.substitute_builds(replacement).copy_with_protocol(simulator.protocol)
+            yield _Cluster(mixed, variant, tuple(sorted(set(replacement.values()))), tuple(replacement))
+
+    def _describe_recurrence(self, scenario: Scenario) -> FixReason:
+        report = self.request.target.report
+        assert report is not None
+        return FixReason("same_symptom", (), (("seed", scenario.seed), ("kind", report.kind)))
+
+    def _add_recorded_hit(
+        self, reproduction: Reproduction, binding: Binding, scenario: Scenario, result: RunResult
+    ) -> bool:
+        """The recorded values, from the same roles, identify a finding better than any experiment."""
+        assert self._filter is not None
+        cause, divergence = self.request.target.cause, find_divergence(result, reproduction)
+        if cause is None or divergence is None or (bound := _bind_cause(cause, binding)) not in self.causes:
+            return False
+        builder = self._filter.builder
+        builder.add_duplicate(bound, Hit(scenario, result, divergence))
+        return True

@@ -1,0 +1,217 @@
+"""The one test of a fix, for findings and reports, in the gate and in `replay --builds` (docs/fixing.md).
+
+No finite test tells every moved bug from a fixed one. So only strong evidence gives `fixed`, and an admin
+decides everything else once (journal/decisions/test-of-a-fix.md).
+"""
+
+import hashlib
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count
+
+import msgspec
+
+from forkhunt.model.fixes import FixEvidence, FixReason, FixResult
+from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
+from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.triage import tuning
+from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.verification.rerun import skip_rejected_scenario
+from forkhunt.triage.verification.shadow_checks import ShadowChecker
+from forkhunt.triage.verification.trials import Trial, TrialResult, TrialRunner
+
+# Yields the results in order, and may run trials ahead of the caller. The trials can be endless.
+TrialMap = Callable[[Iterable[Trial]], Iterator[TrialResult]]
+
+
+class _Verification:
+    """The state of one test. Each step adds to `_reasons` or `_evidence`."""
+
+    def __init__(self, runner: TrialRunner, map_trials: TrialMap) -> None:
+        self._runner, self._map_trials, self._request = runner, map_trials, runner.request
+        self._reasons: list[FixReason] = []
+        self._evidence: list[FixEvidence] = []
+        self._form_keys = [self._compute_form_key(index) for index in range(len(runner.forms))]
+        self._keys = list(self._form_keys)
+        self._has_problem = False
+        self._work = self._replay_count = self._variant_count = 0
+        self._min_variant_count = tuning.MIN_VARIANT_COUNT
+
+    def run_steps(self, builder: UnitResultBuilder) -> FixResult:
+        """Return the result. `builder` gets every run of the new builds in this process."""
+        with self._runner.use_builder(builder) as problem_filter:
+            budget = WorkBudget(0)
+            self._replay_scenarios(builder)
+            self._work += budget.spent
+            for index in range(len(self._runner.forms)):
+                if not self._is_reproduced():
+                    self._check_form(index)
+            self._search_variants()
+            if not self._has_problem and self._runner.forms:
+                # Only now does the sink report the differences that no divergence has shown.
+                builder.sink.finish()
+                self._add_problems(problem_filter.list_problems(self._runner.forms[0].scenario))
+        return self._create_result()
+
+    def _compute_form_key(self, index: int) -> str:
+        form, old = self._runner.forms[index], self._runner.comparison.lineage.old
+        return _hash_parts(form.run.scenario, sorted(old[name].file_digest for name in form.culprits))
+
+    def _is_reproduced(self) -> bool:
+        return any(reason.code == "same_cause" for reason in self._reasons)
+
+    def _add_observations(self, reasons: Iterable[FixReason], *key_parts: object) -> None:
+        """Unlike missing evidence, these need a closure even if an earlier release was accepted."""
+        for reason in reasons:
+            self._reasons.append(reason)
+            self._keys.append(_hash_parts(reason.code, *(key_parts or self._form_keys)))
+
+    def _add_problems(self, problems: Iterable[FixReason]) -> None:
+        if problems := list(problems):
+            self._has_problem = True
+            self._add_observations(problems)
+
+    def _run_trials(self, trials: Iterable[Trial]) -> Iterator[TrialResult]:
+        """Yield results until one has a problem, or the work of the whole test is spent."""
+        for result in self._map_trials(trials):
+            self._work += result.work
+            self._add_problems(result.problems)
+            if self._has_problem:
+                return
+            yield result
+            if self._work >= tuning.MAX_VERIFICATION_WORK:
+                return
+
+    def _replay_scenarios(self, builder: UnitResultBuilder) -> None:
+        for run in self._runner.runs:
+            if not self._is_reproduced():
+                with skip_rejected_scenario(builder):
+                    self._add_problems(self._runner.replay_run(run))
+                    self._replay_count += 1
+        if builder.counts["rejected_scenario_count"]:
+            self._add_observations([FixReason("rejected")])
+
+    def _check_form(self, index: int) -> None:
+        """Look for what contradicts a fix of one form, and then for evidence of one."""
+        form, roles, key = self._runner.forms[index], self._runner.roles[index], self._form_keys[index]
+        budget, reason_count = WorkBudget(0), len(self._reasons)
+        shadows = ShadowChecker(self._runner.comparison, form, roles)
+        self._add_observations(shadows.list_disputes(), key)
+        if unchanged := roles.list_unchanged_builds():
+            self._add_observations([FixReason("unchanged_culprit", tuple(unchanged))], key)
+        self._work += budget.spent
+        if key in self._request.accepted_keys:
+            self._evidence.append(FixEvidence("accepted"))
+        elif len(self._reasons) == reason_count and not self._has_problem:
+            outcome = self._find_obstacle(index) or self._find_evidence(index, shadows)
+            if isinstance(outcome, FixEvidence):
+                self._evidence.append(outcome)
+            elif not self._has_problem:
+                self._reasons += outcome
+
+    def _find_obstacle(self, index: int) -> list[FixReason]:
+        """Return why no run of the new builds can show a fix of one form."""
+        form, roles, comparison = (
+            self._runner.forms[index],
+            self._runner.roles[index],
+            self._runner.comparison,
+        )
+        if form.hit is None:
+            return [FixReason("unreproduced")]
+        if (reason := roles.find_missing_reference()) and (reason.code != "tie" or form.is_comparative):
+            return [reason]
+        if form.is_only_logged:
+            return [FixReason("log_failure")]
+        runtimes, old_runtimes = comparison.simulator.runtimes, comparison.old_simulator.runtimes
+        if form.scenario.sanitized and any(
+            select_sanitized_runtime(old_runtimes[name]) is not old_runtimes[name] for name in form.culprits
+        ):
+            plain = [
+                name
+                for name in roles.successors
+                if select_sanitized_runtime(runtimes[name]) is runtimes[name]
+            ]
+            return [FixReason("missing_sanitizer", tuple(sorted(plain)))] if plain else []
+        return []
+
+    def _find_evidence(self, index: int, shadows: ShadowChecker) -> FixEvidence | list[FixReason]:
+        """Return the first kind of evidence that one form has, or else what it lacks."""
+        form, recorded = self._runner.forms[index], next(self._run_trials([Trial("recorded", index)]), None)
+        if recorded is None:
+            return []
+        if not recorded.is_hit:
+            return [FixReason("rejected")]
+        if not self._runner.roles[index].upgrades and (evidence := shadows.find_evidence()):
+            return evidence
+        trials = (Trial("timing", index, number) for number in range(tuning.TIMING_TRIAL_COUNT))
+        results = list(self._run_trials(trials))
+        hits = [result for result in results if result.is_hit]
+        missed = [result.missed_inputs for result in hits if result.missed_inputs]
+        if len(hits) == tuning.TIMING_TRIAL_COUNT and 2 * len(missed) <= len(hits):
+            return FixEvidence("timing_independent", len(hits), len(results))
+        if recorded.has_same_events:
+            return FixEvidence("same_events")
+        if not self._has_problem and form.has_mask and (evidence := self._count_masked_hits(index)):
+            return evidence
+        if 2 * len(missed) > len(hits):
+            return list(missed[0])
+        counts = ("hit_count", len(hits)), ("run_count", len(results))
+        return [*(() if hits else recorded.missed_inputs), FixReason("weak_evidence", fields=counts)]
+
+    def _count_masked_hits(self, index: int) -> FixEvidence | None:
+        hit_count = work = 0
+        results = self._run_trials(Trial("masked", index, number) for number in count())
+        for run_count, result in enumerate(results, 1):
+            hit_count += result.is_hit and not result.missed_inputs
+            work += result.work
+            if hit_count == tuning.CONCLUSIVE_HIT_COUNT:
+                self._min_variant_count = max(self._min_variant_count, tuning.SEARCH_FACTOR * run_count)
+                return FixEvidence("masked_hits", hit_count, run_count)
+            # At a lower rate than this, the remaining work is unlikely to give enough hits.
+            if work * tuning.CONCLUSIVE_HIT_COUNT >= tuning.MAX_MASKED_TRIAL_WORK * (hit_count + 2):
+                break
+        return None
+
+    def _search_variants(self) -> None:
+        """Before an item is fixed or closed for the first time, its search has a minimum length."""
+        form_count = len(self._runner.forms)
+        if self._has_problem or not form_count:
+            return
+        is_deciding = not set(self._form_keys).issubset(self._request.accepted_keys)
+        min_count = self._min_variant_count if is_deciding else 0
+        min_work = max(self._request.event_budget, tuning.MIN_VARIANT_WORK * is_deciding)
+        work, trials = 0, (Trial("search", number % form_count, number) for number in count())
+        for result in self._run_trials(trials) if min_work else ():
+            self._variant_count += 1
+            work += result.work
+            is_long_enough = self._variant_count >= min_count or work >= tuning.MAX_VARIANT_WORK
+            if result.is_saturated or (work >= min_work and is_long_enough):
+                break
+
+    def _create_result(self) -> FixResult:
+        reasons, old = tuple(dict.fromkeys(self._reasons)), self._runner.comparison.lineage.old
+        if is_reproduced := self._is_reproduced():
+            reasons = tuple(reason for reason in reasons if reason.code == "same_cause")[:1]
+        return FixResult(
+            "reproduces" if is_reproduced else "inconclusive" if reasons else "fixed",
+            reasons,
+            () if reasons else tuple(self._evidence),
+            tuple(sorted({old[name].client for form in self._runner.forms for name in form.culprits})),
+            tuple(dict.fromkeys(self._keys)),
+            self._replay_count,
+            self._variant_count,
+        )
+
+
+def _hash_parts(*parts: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(parts)).hexdigest()[:16]
+
+
+def verify_fix(
+    runner: TrialRunner, builder: UnitResultBuilder, map_trials: TrialMap | None = None
+) -> FixResult:
+    """Test whether the target of `runner` is fixed on its new builds. `builder` must know `runner.causes`.
+
+    By default all trials run in this process, and `builder` then has every problem that they showed.
+    """
+    verification = _Verification(runner, map_trials or (lambda trials: map(runner.run_trial, trials)))
+    return verification.run_steps(builder)

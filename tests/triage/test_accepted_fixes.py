@@ -1,0 +1,110 @@
+"""A fix or a closure is decided once, and a bug that returns is found again."""
+
+import pytest
+from fix_harness import Verification, verify_report
+from msgspec import structs
+from test_causes import find_candidates, load_witness
+from test_fix_evidence import C_CAUSE, RARE_ID, load_builds, rebuild_client, verify_scenario  # noqa: F401
+from test_moved_bugs import create_transfer_scenario
+from test_report_doubts import find_report
+
+from forkhunt.engine.local import create_engine
+from forkhunt.files.build_settings import apply_settings
+from forkhunt.model.fixes import FixTarget
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.settings import BuildSettings
+from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.triage.verification import forms
+from forkhunt.triage.verification.lineage import Lineage
+
+# ruff: noqa: F811
+
+
+@pytest.mark.slow
+def test_closure_covers_later_releases_but_not_the_return_of_the_bug(load_builds, rebuild_client):
+    old = load_builds("parent-id-reward")
+    closed = verify_scenario(old, load_builds("later-timestamp"))
+    assert (closed.codes, closed.fix.clients) == (["weak_evidence"], ("c",))
+    later = closed.verify_later_release(load_builds("later-timestamp", "longer-pause"), event_budget=200_000)
+    assert later.evidence == ["accepted"] and later.fix.variant_count > 0
+    assert closed.verify_later_release(old | {"c": rebuild_client(old["c"])}).status == "reproduces"
+    # With another pause, only the inputs of the old run reach the bug.
+    hidden = closed.verify_later_release(load_builds("parent-id-reward", "longer-pause"))
+    assert not hidden.is_fixed and not set(hidden.fix.keys) <= set(closed.fix.keys)
+
+
+def test_return_of_the_faulty_file_blocks_after_a_fix(load_builds):
+    scenario = create_transfer_scenario(9173)
+    old = load_builds("rare-credit")
+    closed = verify_scenario(old, load_builds(), scenario)
+    previous = apply_settings(old["c"], BuildSettings(release_of="c"))
+    reopened = closed.verify_later_release(load_builds() | {"c-previous": previous})
+    assert closed.is_fixed and reopened.status == "reproduces"
+
+
+@pytest.mark.slow
+def test_new_form_needs_evidence_of_its_own(load_builds):
+    old, new = load_builds("parent-id-reward", "rare-credit"), load_builds("later-timestamp")
+    first, second = (
+        find_candidates(create_engine("nerova", old), scenario)[0]
+        for scenario in (create_transfer_scenario(9173), RARE_ID)
+    )
+    fixed = Verification("nerova", old, new, FixTarget(C_CAUSE, (first,)))
+    both = Verification("nerova", old, new, FixTarget(C_CAUSE, (first, second)), accepted_keys=fixed.fix.keys)
+    assert (fixed.status, both.codes) == ("fixed", ["weak_evidence"])
+
+
+def test_fix_of_an_earlier_difference_is_no_evidence_for_a_later_bug(load_builds):
+    """The old culprit also proposes other blocks, so its first difference is not the bug."""
+    correct = load_builds()
+    old = correct | {"c": load_builds("rare-credit", "later-timestamp")["c"]}
+    scenario = create_transfer_scenario(9173)
+    rule = structs.replace(scenario.rules[0], at=structs.replace(scenario.rules[0].at, height=6))
+    result = verify_scenario(old, correct, structs.replace(scenario, rules=(rule,)))
+    assert result.evidence == ["timing_independent"]
+
+
+def test_report_runs_under_its_recorded_simulator_version(load_builds, monkeypatch):
+    old, versions, apply_inputs = load_builds("parent-id-trap"), [], forms.apply_recorded_inputs
+    monkeypatch.setattr(
+        forms,
+        "apply_recorded_inputs",
+        lambda simulator, run: versions.append(run.simulator_version) or apply_inputs(simulator, run),
+    )
+    assert verify_report(structs.replace(find_report(old), simulator_version=1), old, load_builds()).is_fixed
+    assert versions == [1]
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [({}, ["c-2", "go-2"]), ({"c-2": "c", "go-2": "go"}, ["c-2"]), ({"c-2": "go", "go-2": "c"}, ["go-2"])],
+    ids=["undeclared", "declared", "declared_against_the_names"],
+)
+def test_declared_client_selects_the_successors(load_builds, rebuild_client, settings, expected):
+    old = load_builds()
+    new = {
+        f"{name}-2": apply_settings(
+            rebuild_client(old[name]), BuildSettings(client=settings.get(f"{name}-2"))
+        )
+        for name in ("c", "go")
+    }
+    assert sorted(Lineage(old, new).list_successors("c")) == expected
+
+
+def test_campaign_searches_around_earlier_items(load_builds):
+    """No generator draws the amount of this bug."""
+    engine = create_engine("nerova", load_builds("rare-credit"))
+    regressions = (encode_scenario(create_transfer_scenario(9173)),)
+    options = SearchOptions("unguided", node_counts=(4,), node_count_weights=(1,))
+    requests = [ExploreRequest(seed, 50_000, candidate_limit=1, options=options) for seed in range(20)]
+    hits = [
+        item for item in requests if engine.explore(structs.replace(item, regressions=regressions)).candidates
+    ]
+    assert 0 < len(hits) < len(requests) / 2
+    assert not any(engine.explore(request).candidates for request in hits)
+
+
+def test_fixed_item_gives_its_scenario_to_later_campaigns(load_builds):
+    witness = load_witness("expiry-signed")
+    result = verify_scenario(load_builds(bugs=["expiry-signed"]), load_builds(), witness)
+    assert result.is_fixed and encode_scenario(witness) in result.regressions
