@@ -230,7 +230,11 @@ def test_daemon_that_follows_the_old_run_and_gives_the_right_value_is_fixed(
     load_daemons, old_shift, macros, expected
 ):
     """The bug needs one wall clock, so no run with other timing shows it."""
-    old = load_daemons("chain_bugs", "", "RELEASE=2 FAULT=WRONG_VALUE RARE_BUG")
-    new = load_daemons("chain_bugs", f"ID_SHIFT={old_shift}", f"RELEASE=3 FAULT=WRONG_VALUE {macros}")
+    old = load_daemons("chain_bugs", "PLAIN_VALUES", "RELEASE=2 PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG")
+    new = load_daemons(
+        "chain_bugs",
+        f"PLAIN_VALUES ID_SHIFT={old_shift}",
+        f"RELEASE=3 PLAIN_VALUES FAULT=WRONG_VALUE {macros}",
+    )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
     assert verify_first_hit(old, new, [scenario]).evidence == expected

@@ -108,3 +108,18 @@ def test_fixed_item_gives_its_scenario_to_later_campaigns(load_builds):
     witness = load_witness("expiry-signed")
     result = verify_scenario(load_builds(bugs=["expiry-signed"]), load_builds(), witness)
     assert result.is_fixed and encode_scenario(witness) in result.regressions
+
+
+def test_unrelated_report_on_the_successor_does_not_delay_a_fix(load_builds):
+    other_bug = "finalize-on-prevote-quorum"
+    old, new = load_builds(bugs=[other_bug, "expiry-signed"]), load_builds(bugs=[other_bug])
+    result = verify_scenario(old, new, load_witness("expiry-signed"), event_budget=6_000_000)
+    assert result.is_fixed and any(report.is_blocking for report in result.result.reports)
+
+
+def test_hits_without_a_minimized_form_are_only_replayed(load_builds, rebuild_client):
+    old = load_builds("parent-id-reward")
+    target = FixTarget(C_CAUSE, originals=find_candidates(create_engine("nerova", old), RARE_ID))
+    passing = Verification("nerova", old, load_builds("later-timestamp"), target)
+    assert (passing.codes, passing.fix.keys, passing.fix.variant_count) == ([], (), 0)
+    assert Verification("nerova", old, old | {"c": rebuild_client(old["c"])}, target).status == "reproduces"

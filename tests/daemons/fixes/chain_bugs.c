@@ -1,6 +1,7 @@
 // Finalizes a height every 20 ms. The chain's id is the wall clock of the first start, plus ID_SHIFT.
 // RARE_BUG needs one id, and FREQUENT_BUG one in three. Either makes FAULT happen at FAULT_HEIGHT.
 // DAMAGING_BUG stores a flag for one id in three. It gives FAULT on any build with READS_DAMAGE.
+// With PLAIN_VALUES, nodes agree even if their wall clocks differ.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -29,7 +30,11 @@ int main(void) {
         state.id = (now.tv_sec - 1) % 100 * 1000 + now.tv_nsec / 1000000 + ID_SHIFT, state.height = 0;
     }
     while (usleep(STEP_US), ++state.height) {
+#ifdef PLAIN_VALUES
+        long value = 1000 * ID_SHIFT + 10 * state.height;
+#else
         long value = 1000 * state.id + 10 * state.height;
+#endif
 #ifdef RARE_BUG
         if (state.height == FAULT_HEIGHT && state.id == 0) FAULT;
 #endif

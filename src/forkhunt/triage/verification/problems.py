@@ -3,10 +3,9 @@
 Every problem becomes an item of its own. One with another symptom does not delay the fix of this one.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import Final
 
-from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, KnownReport, ReportKind
 from forkhunt.model.fixes import FixReason, FixTarget
 from forkhunt.model.scenario import Scenario
@@ -15,21 +14,28 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.detection.reports import STALL_KINDS, create_report
+from forkhunt.triage.detection.reports import STALL_KINDS, create_report, identify_violation
 from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.verification.exercise import OldHit
 
-# One bug can show as any kind of its group. All other kinds, and divergences, form a third group.
-_KIND_GROUPS: Final[dict[ReportKind | None, str]] = {
-    **dict.fromkeys(STALL_KINDS, "liveness"),
-    "client_failure": "failure",
-    "slow_step": "failure",
-}
+# A stall of all nodes and a lag of some can be one bug.
+_MERGED_KINDS: Final[dict[ReportKind, ReportKind]] = {"lag": "stall"}
+_KINDS_WITHOUT_VALUES: Final = (*STALL_KINDS, "client_failure", "slow_step")
+
+
+def _get_symptom(identity: KnownReport) -> object:
+    """Return what `identity` shares with the same report on other builds."""
+    return (
+        _MERGED_KINDS.get(identity.kind, identity.kind),
+        identity.symptom.label,
+        identity.symptom.stall_reason,
+    )
 
 
 class ProblemFilter:
     """Watches `builder` for the bug of `target`.
 
-    `causes` are those of a finding in the new names, and `differences` say how its values differed.
+    `causes` are those of a finding in the new names, and `hits` are its forms on the old builds.
     `successors` are the new builds that can have the bug.
     """
 
@@ -38,12 +44,20 @@ class ProblemFilter:
         builder: UnitResultBuilder,
         target: FixTarget,
         causes: Collection[Cause],
-        differences: Collection[Behavior],
+        hits: Sequence[OldHit],
         successors: Collection[str],
     ) -> None:
         self.builder, self._report = builder, target.report
-        self._causes, self._differences, self._successors = causes, differences, successors
-        self._group = _KIND_GROUPS.get(target.report.kind if target.report else None)
+        self._causes, self._successors = causes, successors
+        protocol = builder.simulator.protocol
+        divergences = (hit.evidence for hit in hits if isinstance(hit.evidence, Divergence))
+        self._differences = {
+            item.difference for each in divergences for item in list_symptoms(protocol, each)
+        }
+        # A finding's bug can also show as a report: of a rule that its fork broke, or of its two values.
+        self._rule_symptoms = {
+            _get_symptom(identify_violation(violation)) for hit in hits for violation in hit.result.violations
+        }
         self._hit_count = self._unrelated_count = 0
 
     @property
@@ -84,8 +98,7 @@ class ProblemFilter:
         reasons = [FixReason("divergence", (), (seed, ("height", item.height))) for item in divergences[:1]]
         for identity in identities:
             clients = (identity.client,) if identity.client else identity.suspects
-            is_related = self._names_successor(identity) and _KIND_GROUPS.get(identity.kind) == self._group
-            if is_strict or is_related:
+            if is_strict or self._is_report_of_finding(identity):
                 reasons.append(FixReason("blocking_report", clients, (seed, ("kind", identity.kind))))
         return reasons
 
@@ -94,7 +107,8 @@ class ProblemFilter:
             symptoms = list_symptoms(self.builder.simulator.protocol, divergence)
             if self._differences:
                 return any(item.difference in self._differences for item in symptoms)
-            return self._group is None
+            # A wrong output that only a report showed can now lead to a divergence.
+            return self._report is None or self._report.kind not in _KINDS_WITHOUT_VALUES
 
         return [item for item in divergences if is_strict or is_related(item)]
 
@@ -107,11 +121,13 @@ class ProblemFilter:
         names = {identity.client} if identity.client else set(identity.suspects)
         return not names or not names.isdisjoint(self._successors)
 
+    def _is_report_of_finding(self, identity: KnownReport) -> bool:
+        if self._report or not self._names_successor(identity):
+            return False
+        if identity.kind == "value_difference":
+            return any(item.label in (identity.symptom.label or "") for item in self._differences)
+        return identity.kind == "self_disagreement" or _get_symptom(identity) in self._rule_symptoms
+
     def _is_recurrence(self, identity: KnownReport) -> bool:
-        report = self._report
-        return (
-            report is not None
-            and identity.kind == report.kind
-            and identity.symptom[1:] == report.symptom[1:]
-            and self._names_successor(identity)
-        )
+        is_equal = self._report is not None and _get_symptom(identity) == _get_symptom(self._report.identity)
+        return is_equal and self._names_successor(identity)

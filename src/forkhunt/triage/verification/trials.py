@@ -16,9 +16,7 @@ from forkhunt.model.fixes import FixReason, RecordedRun, get_recorded_run, list_
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.work import VerifyRequest
 from forkhunt.observers.constants import load_dictionary
-from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.work_clock import WorkBudget, exclude_work
-from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
@@ -93,10 +91,13 @@ class TrialRunner:
         self.runs = list_recorded_runs(target.report) if target.report else list(self._reproductions)
         if not self.runs:
             raise ValueError("a FixTarget needs a report or a reproduction")
-        self.minimized_runs = self.runs[: max(1, len(set(map(get_recorded_run, target.minimized))))]
+        self.minimized_runs = self.runs[
+            : 1 if target.report else len(set(map(get_recorded_run, target.minimized)))
+        ]
         self.forms: list[Form] = []
         self.roles: list[Roles] = []
-        for run in self.minimized_runs:
+        self._all_roles: list[Roles] = []
+        for run in self.minimized_runs or self.runs[:1]:
             try:
                 scenario = apply_recorded_inputs(old_simulator, run)[1]
             except InputError:
@@ -104,13 +105,17 @@ class TrialRunner:
             roles = Roles(
                 self.comparison.lineage, target, scenario, is_daemon=simulator.protocol.has_connections
             )
-            self.roles.append(roles)
-            self.forms.append(
-                ReportForm(old_simulator, run, target.report, roles.culprits)
-                if target.report
-                else FindingForm(old_simulator, self._reproductions[run], roles.culprits)
-            )
-        bindings = [binding for roles in self.roles for binding in roles.list_bindings()]
+            self._all_roles.append(roles)
+            if run in self.minimized_runs:
+                self.roles.append(roles)
+                self.forms.append(
+                    ReportForm(old_simulator, run, target.report, roles.culprits)
+                    if target.report
+                    else FindingForm(old_simulator, self._reproductions[run], roles.culprits)
+                )
+        self._bindings = bindings = [
+            binding for roles in self._all_roles for binding in roles.list_bindings()
+        ]
         cause = None if target.report else target.cause
         self.causes = list(dict.fromkeys(_bind_cause(cause, binding) for binding in bindings if cause))
         self._parents: dict[int, list[Scenario]] = {}
@@ -119,12 +124,9 @@ class TrialRunner:
     @contextmanager
     def use_builder(self, builder: UnitResultBuilder) -> Iterator[ProblemFilter]:
         """Within the block, `builder` gets all runs of the new builds. It must know `causes`."""
-        protocol = builder.simulator.protocol
-        hits = (form.hit for form in self.forms if isinstance(form, FindingForm))
-        divergences = (hit.evidence for hit in hits if hit and isinstance(hit.evidence, Divergence))
-        differences = {item.difference for each in divergences for item in list_symptoms(protocol, each)}
-        successors = frozenset().union(*(roles.successors for roles in self.roles))
-        self._filter = ProblemFilter(builder, self.request.target, self.causes, differences, successors)
+        hits = [form.hit for form in self.forms if isinstance(form, FindingForm) and form.hit]
+        successors = frozenset().union(*(roles.successors for roles in self._all_roles))
+        self._filter = ProblemFilter(builder, self.request.target, self.causes, hits, successors)
         yield self._filter
         self._filter = None
 
@@ -141,7 +143,7 @@ class TrialRunner:
         simulator, scenario = apply_recorded_inputs(self.comparison.simulator, run, has_other_builds=True)
         form = next((form for form in self.forms if form.run == run), None)
         problems: list[FixReason] = []
-        bindings = [binding for roles in self.roles for binding in roles.list_bindings()]
+        bindings = self._bindings
         variants = bind_scenario(simulator, lineage.old_digests, scenario, bindings) if bindings else {}
         others = bind_all_roles(simulator, lineage.old_digests, lineage, scenario)
         for variant, binding in (variants | others | variants).items():
