@@ -26,3 +26,6 @@ which `EXT4_IOC_SHUTDOWN` stopped half a second after the first session.
 
 Each start also waited 2 simulated seconds for a name server, which a hosts file ends. A second JVM as the client would double the cost of a
 start, so the gateway is a Go program.
+
+**A second cause.** A campaign of 81 scenarios on 3.8.4 and 3.9.4 had no divergence and two reports: that failure, and an `EOFException` at a
+restart. There a power loss had kept a new transaction log and lost its unsynced header. That one was not checked outside the simulator.

@@ -85,4 +85,5 @@ def test_releases_keep_their_values_in_a_power_loss_of_all_nodes(tmp_path, proto
     result = create_simulator(load_protocol(campaign.protocol), builds).run(scenario)
     assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
     assert result.fired_rules == {0}
-    assert min(result.compared_counts[name] for name in builds) >= 5
+    # Only heights with `results` count, and ZooKeeper has those only while a height is its last one.
+    assert min(result.compared_counts[name] for name in builds) >= (3 if protocol == "zookeeper" else 5)
