@@ -121,10 +121,16 @@ def count_read_bytes(process_id: int) -> int:
     return int(Path(f"/proc/{process_id}/io").read_text().split()[1])
 
 
+def get_run_queue_seconds(process_id: int) -> float:
+    """Return how long the main thread was runnable without a core. With much of it, latencies mean little."""
+    return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[1]) / 1e9
+
+
 def measure_steady_state(
     cluster: Cluster, servers: dict[str, int], campaign: str, arguments: argparse.Namespace
 ) -> None:
     cpu_before = {name: processes.get_cpu_seconds(pid) for name, pid in servers.items()}
+    waits_before = {name: get_run_queue_seconds(pid) for name, pid in servers.items()}
     start = time.monotonic()
     for index in (2, 0):
         latencies = uvloop.run(measure_gate(cluster, campaign, index, arguments.seconds / 2))
@@ -135,6 +141,7 @@ def measure_steady_state(
         cores = (processes.get_cpu_seconds(pid) - cpu_before[name]) / (end - start)
         print(
             f"{name}: {cores:.2f} cores, {resident_pages * os.sysconf('SC_PAGESIZE') >> 20} MiB,",
+            f"{(get_run_queue_seconds(pid) - waits_before[name]) / (end - start):.0%} runnable but waiting,",
             f"{count_read_bytes(pid) / 1e9:.1f} GB read since its start",
         )
     print(f"/metrics on coordinator-0: {uvloop.run(measure_scrape(cluster))}")
