@@ -11,6 +11,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.model import work
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, Reproduction
+from forkhunt.model.fixes import FixResult
 from forkhunt.model.triggers import Trigger
 
 # Rates are for one core.
@@ -144,7 +145,8 @@ def simulate_task(assignment: tasks.Assignment, payloads: list[bytes]) -> tuple[
             confirmation = work.Confirmation(task.replay_count, task.replay_count)
             return tasks.Confirmed((confirmation,) * len(task.forms)), CONFIRMATION_SECONDS
         case tasks.RecheckTask():
-            return tasks.Rechecked(work.RecheckResult(create_statistics(100))), RECHECK_SECONDS
+            result = work.VerifyResult(FixResult("fixed"), work.ExploreResult(create_statistics(100)))
+            return tasks.Rechecked(result), RECHECK_SECONDS
         case tasks.RerunTask():
             hit_count = max(1, sum(map(len, payloads)) * COMPRESSION_RATIO // HIT_SIZE)
             return tasks.Explored(

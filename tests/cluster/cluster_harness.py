@@ -27,7 +27,7 @@ from forkhunt.cluster.worker.agent import serve_worker
 from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
-from forkhunt.model.work import Analysis, Confirmation, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, Confirmation, ExploreResult, Statistics
 
 T = TypeVar("T")
 
@@ -57,6 +57,11 @@ def create_spec(builds: dict[str, Build], **options: Any) -> api.CampaignSpec:
 
 def get_codes(verdict: api.Verdict) -> set[str]:
     return {reason.code for reason in verdict.reasons}
+
+
+def is_background_check(task: tasks.Task) -> bool:
+    """Test whether `task` is a rerun or the recheck of a report, for which no search waits."""
+    return isinstance(task, tasks.RerunTask) or (isinstance(task, tasks.RecheckTask) and task.cause is None)
 
 
 class NodeThread:
@@ -205,17 +210,25 @@ class ScriptedWorker:
         return [assignment.task for assignment in reply.assignments]
 
     def take_task(self, task_type: type[T]) -> T:
-        """Return the next task. A rerun passes, unless `task_type` is `RerunTask`."""
+        """Return the next task. A rerun, or the recheck of a report, passes unless it has `task_type`."""
         [task] = wait_until(self.poll_tasks)
-        while isinstance(task, tasks.RerunTask) and task_type is not tasks.RerunTask:
-            self.submit_outcome(task, tasks.Explored(ExploreResult(Statistics())))
+        while is_background_check(task) and task_type is not type(task):
+            self.complete_check(task)
             [task] = wait_until(self.poll_tasks)
         assert isinstance(task, task_type)
         return task
 
     def pass_reruns(self, campaign: str) -> None:
         while "rerun" in self._cluster.admin.get_campaign(campaign).task_counts:
-            self.submit_outcome(self.take_task(tasks.RerunTask), tasks.Explored(ExploreResult(Statistics())))
+            self.complete_check(self.take_task(tasks.RerunTask))
+
+    def complete_check(self, task: tasks.Task, **fields: Any) -> None:
+        """Complete a recheck or a rerun with an `ExploreResult` that has `fields`."""
+        if isinstance(task, tasks.RerunTask):
+            self.submit_outcome(task, tasks.Explored(ExploreResult(Statistics(), **fields)))
+        else:
+            create_result = fake_engine.create_recurrence if any(fields.values()) else fake_engine.create_fix
+            self.submit_outcome(task, tasks.Rechecked(create_result(**fields)))
 
     def submit_outcome(
         self, task: tasks.Task, outcome: tasks.Outcome, work_seconds: float = 1.0, **fields: Any
@@ -247,7 +260,7 @@ class ScriptedWorker:
         """Run a campaign of one unit that finds `bug`, up to the saved finding. Return the campaign."""
         campaign = self._cluster.start_campaign(Behavior(bugs={bug: 1}), scenario_limit=4)
         while isinstance(task := self.take_task(tasks.BaseTask), tasks.RecheckTask):
-            self.submit_outcome(task, tasks.Rechecked(RecheckResult(Statistics())))
+            self.submit_outcome(task, tasks.Rechecked(fake_engine.create_fix()))
         self.complete_unit(task, bug)
         self.complete_analysis(self.take_task(tasks.AnalyzeTask), bug)
         for _ in range(2):

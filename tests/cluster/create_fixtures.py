@@ -64,9 +64,12 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
     for _ in range(2):  # The third failure quarantines it, and starting the campaign again retries it.
         worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Failed("out of memory"))
     cluster.start_campaign(scenario_limit=4)
-    for _ in range(2):
-        outcome = tasks.Rechecked(work.RecheckResult(work.Statistics()))
-        worker.submit_outcome(worker.take_task(tasks.RecheckTask), outcome)
+    for key, reasons in (("first", ()), ("second", (fake_engine.WEAK_EVIDENCE,))):
+        result = msgspec.structs.replace(
+            fake_engine.create_fix(*reasons, keys=(key,)), regressions=(b"regression",)
+        )
+        worker.submit_outcome(recheck := worker.take_task(tasks.RecheckTask), tasks.Rechecked(result))
+    cluster.admin.make_decision(api.DecisionRequest("close-1", "close", recheck.item, "fixed", campaign))
     sample = fake_engine.create_reproduction(b"duplicate", "c")
     report = Report("stall", "key", "alpha", "no progress", b"scenario", is_attributed=True)
     result = work.ExploreResult(
@@ -86,6 +89,7 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
     minimized_report = msgspec.structs.replace(report, minimized_scenario=b"minimized")
     worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized_report))
     cluster.admin.submit_scenarios(campaign, [b"submitted"])
+    cluster.admin.make_decision(api.DecisionRequest("blame-1", "blame", recheck.item, "see the log", "alpha"))
 
 
 def create_fixtures(output_directory: Path, temporary_directory: Path) -> None:

@@ -10,7 +10,7 @@ import time
 import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -20,6 +20,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.coverage import BuildCoverage, CodeSet
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
+from forkhunt.model.fixes import FixReason, FixResult, list_recorded_runs
 from forkhunt.model.triggers import Trigger
 
 FACTORY = "fake_engine:create_engine"
@@ -29,6 +30,8 @@ HANG_VARIABLE = "FAKE_ENGINE_HANGING_CORPUS_LENGTH"
 VERSION_VARIABLE = "FAKE_ENGINE_VERSION"
 MAGIC = b"\0asm"
 EVENTS_PER_SCENARIO = 100_000
+HALT = FixReason("missed_values", fields=(("height", 3),))
+WEAK_EVIDENCE = FixReason("weak_evidence", fields=(("hit_count", 2), ("run_count", 20)))
 COVERAGE = {"alpha": BuildCoverage(CodeSet({"alpha.c": frozenset([1])}), 8, 0)}
 
 Defect = Literal[
@@ -61,6 +64,8 @@ class Behavior(msgspec.Struct, omit_defaults=True):
     exits: tuple[str, ...] = ()
     # Scenarios that end the whole worker, which must be a process of its own.
     worker_exits: tuple[str, ...] = ()
+    # The test of a fix on this build finds no evidence.
+    lacks_evidence: bool = False
 
 
 def write_builds(directory: Path, behavior: Behavior) -> dict[str, Build]:
@@ -112,9 +117,24 @@ def create_statistics(scenario_count: int, compared_count: int = 10) -> work.Sta
     )
 
 
+def create_fix(*reasons: FixReason, keys: tuple[str, ...] = ("alpha",), **fields: Any) -> work.VerifyResult:
+    """Return the result of a recheck that found nothing. It is inconclusive if it has `reasons`."""
+    fix = FixResult("inconclusive" if reasons else "fixed", reasons, clients=("alpha",), keys=keys)
+    return work.VerifyResult(fix, work.ExploreResult(work.Statistics(), **fields))
+
+
+def create_recurrence(
+    reproduction: Reproduction | None = None, cause: Cause | None = None, **fields: Any
+) -> work.VerifyResult:
+    """Return the result of a recheck in which the item reproduces."""
+    fix = FixResult("reproduces", (FixReason("same_cause", fields=(("seed", 0),)),))
+    return work.VerifyResult(fix, work.ExploreResult(work.Statistics(), **fields), reproduction, cause)
+
+
 class FakeEngine:
-    def __init__(self, behavior: Behavior):
+    def __init__(self, behavior: Behavior, digests: Sequence[str] = ()):
         self._behavior = behavior
+        self._digests = digests
         self._is_fresh = True
         self.stage_cpu_seconds: dict[str, float] = {}
 
@@ -160,18 +180,30 @@ class FakeEngine:
             return work.Confirmation(replay_count, replay_count - 1, report)
         return work.Confirmation(replay_count, replay_count)
 
-    def recheck(self, request: work.RecheckRequest, old_builds) -> work.RecheckResult:
+    def verify(self, request: work.VerifyRequest, old_builds) -> work.VerifyResult:
         self._is_fresh = False
         if not old_builds or not all(build.path.exists() for build in old_builds.values()):
             raise RuntimeError("a recheck ran without the builds on which its forms were saved")
+        target, culprit = request.target, request.target.culprit or "alpha"
         if self._behavior.defect == "halts":
-            return work.RecheckResult(create_statistics(1), inconclusive_reasons=("alpha halts",))
-        neighbors = [b"%d-%d" % (request.seed, index) for index in range(10_000)]
-        for scenario in (*(form.scenario for form in request.forms), *neighbors):
-            if self._find_bug(scenario) == request.cause.signature:
-                reproduction = create_reproduction(scenario, request.cause.signature)
-                return work.RecheckResult(create_statistics(1), reproduction)
-        return work.RecheckResult(create_statistics(len(neighbors)))
+            return create_fix(HALT)
+        if target.report:
+            scenarios = [run.scenario for run in list_recorded_runs(target.report)]
+            result = self._run(scenarios, request.known, len(scenarios))
+            if result.reports or result.candidates or result.duplicates:
+                return msgspec.structs.replace(create_recurrence(), result=result)
+        else:
+            scenarios = [form.scenario for form in (*target.minimized, *target.originals)]
+            for scenario in (*scenarios, *(b"%d-%d" % (request.seed, index) for index in range(10_000))):
+                if self._find_bug(scenario) == target.cause.signature:
+                    return create_recurrence(create_reproduction(scenario, target.cause.signature))
+        keys, reasons = [culprit], []
+        if self._behavior.lacks_evidence and culprit not in request.accepted_keys:
+            reasons.append(WEAK_EVIDENCE)
+        if target.culprit and old_builds[culprit].digest in self._digests:
+            keys.append(f"unchanged {culprit}")
+            reasons.append(FixReason("unchanged_culprit", (culprit,)))
+        return msgspec.structs.replace(create_fix(*reasons, keys=tuple(keys)), regressions=(scenarios[0],))
 
     def rerun(self, request: work.RerunRequest) -> work.ExploreResult:
         return self._run(request.scenarios, request.known, len(request.scenarios))
@@ -234,7 +266,7 @@ def create_engine(protocol_name: str, builds: Mapping[str, Build]) -> work.Engin
     behavior = msgspec.json.decode(builds["alpha"].path.read_bytes()[len(MAGIC) :], type=Behavior)
     if behavior.defect == "unloadable":
         raise InputError("build alpha is not a valid module")
-    return FakeEngine(behavior)
+    return FakeEngine(behavior, [build.digest for build in builds.values()])
 
 
 def _create_duplicate(bug: str, hits: Sequence[Reproduction]) -> work.DuplicateHits:

@@ -120,24 +120,24 @@ def test_rerun_of_a_report_gets_shadows_a_budget_and_what_its_builds_already_kno
     unit = worker.take_task(tasks.ExploreTask)
     assert sum(unit.known.lengths.values()) == 2  # The report, and its minimized form.
     cluster.start_campaign(Behavior(salt=1))
-    rerun = worker.take_task(tasks.RerunTask)
+    recheck, rerun = worker.take_task(tasks.RecheckTask), worker.take_task(tasks.RerunTask)
 
     requests = []
-    for method in ("explore", "rerun"):
-        monkeypatch.setattr(fake_engine.FakeEngine, method, lambda _, request: requests.append(request))
+    for method in ("explore", "rerun", "verify"):
+        monkeypatch.setattr(fake_engine.FakeEngine, method, lambda _, request, *old: requests.append(request))
     known = KnownReport("client_failure", "key", "alpha")
     item = msgspec.msgpack.encode(tasks.KnownCause("report-1", report=known))
     update = FeedUpdate(unit.known, {stream: [item] for stream in unit.known.lengths})
     builds = fake_engine.write_builds(tmp_path, Behavior())
-    for task in (unit, rerun):
+    for task in (unit, rerun, recheck):
         job = Job(
             task, "fake", builds, [msgspec.msgpack.encode(FAILURE)], known=update, old_digests={"a": "1"}
         )
         JobRunner(fake_engine.FACTORY).run_job(job)
-    assert [(request.known, request.known_reports) for request in requests] == [((), (known,))] * 2
+    assert [(request.known, request.known_reports) for request in requests] == [((), (known,))] * 3
     request = requests[1]
     assert (request.scenarios, request.digests, request.has_shadows) == ((b"scenario",), {"a": "1"}, True)
-    assert request.event_budget > 0
+    assert requests[2].target.report == FAILURE and requests[2].event_budget > 0
 
 
 def test_search_does_not_wait_for_the_reruns(cluster, worker):
@@ -146,7 +146,7 @@ def test_search_does_not_wait_for_the_reruns(cluster, worker):
     for _ in reports:
         worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(FAILURE))
     cluster.start_campaign(Behavior(salt=1))
-    assert sorted(map(tasks.get_kind, worker.poll_tasks(8))) == ["explore"] * 4 + ["rerun"] * 4
+    assert sorted(map(tasks.get_kind, worker.poll_tasks(8))) == ["explore"] * 4 + ["recheck"] * 4
 
 
 def test_verdict_counts_forks_beyond_the_fault_budget(cluster, worker):

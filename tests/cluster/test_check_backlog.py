@@ -7,10 +7,10 @@ from fake_engine import Behavior
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.model.work import DuplicateHits, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import DuplicateHits, ExploreResult, Statistics
 
 PASSED = ExploreResult(fake_engine.create_statistics(1))
-FIXED = tasks.Rechecked(RecheckResult(Statistics()))
+FIXED = tasks.Rechecked(fake_engine.create_fix())
 TASK_CPU_S = 3.0
 
 
@@ -88,7 +88,7 @@ def test_rechecks_of_builds_that_a_confirmation_can_block_get_only_idle_executor
     cluster.start_campaign(Behavior(salt=1))
     reproduction = fake_engine.create_reproduction(b"kept", "kept")
     recheck = worker.take_task(tasks.RecheckTask)
-    worker.submit_outcome(recheck, tasks.Rechecked(RecheckResult(Statistics(), reproduction)))
+    worker.submit_outcome(recheck, tasks.Rechecked(fake_engine.create_recurrence(reproduction)))
     for _ in range(tuning.MIN_CONFIRMATION_COUNT):
         worker.take_task(tasks.ConfirmTask)
     other = cluster.start_campaign(Behavior(salt=2))

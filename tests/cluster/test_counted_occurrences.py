@@ -2,6 +2,7 @@
 
 from unittest.mock import Mock
 
+import fake_engine
 import pytest
 from cluster_harness import get_codes
 from fake_engine import VERSION_VARIABLE, Behavior, create_cause, create_reproduction
@@ -16,7 +17,7 @@ from forkhunt.cluster.worker.jobs import Job
 from forkhunt.cluster.worker.results import split_outcome
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.finding import Cause
-from forkhunt.model.work import Analysis, ExploreResult, Observations, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, ExploreResult, Observations, Statistics
 
 SCENARIO_COUNT = 300
 
@@ -109,7 +110,6 @@ def test_regenerated_hits_are_not_rerun_as_submitted_scenarios():
         chunk=0,
         start=0,
         batches=(),
-        event_budget=0,
     )
     engine = Mock()
     _call_engine(engine, Job(task, "nerova", {}, []), (), ())
@@ -122,7 +122,7 @@ def test_occurrences_that_a_failed_search_around_a_report_saw_are_rerun(cluster,
     driver.settle_campaign()
     second = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
     failure = tasks.Failed("an exception", observations=Observations(hit_scenarios=(b"2-0",)))
-    task = worker.take_task(tasks.RerunTask)
+    task = worker.take_task(tasks.RecheckTask)
     for outcome in split_outcome(failure):
         worker.submit_outcome(task, outcome)
     list_rerun_scenarios(cluster, worker, second)
@@ -149,7 +149,7 @@ def test_blocked_builds_do_not_rerun_what_the_analysis_of_a_rerun_hit_saw(cluste
     """Their hits would give further analyses, and those further scenarios, for ever."""
     blocked = worker.save_finding("bug")
     later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
-    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(fake_engine.create_fix()))
     hits = (create_reproduction(b"scenario", "bug"),)
     for task in worker.poll_tasks(8):
         worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics(), candidates=hits)))
@@ -159,20 +159,20 @@ def test_blocked_builds_do_not_rerun_what_the_analysis_of_a_rerun_hit_saw(cluste
     worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), outcome)
     assert not any(cluster.admin.get_campaign(item).task_counts for item in (blocked, later))
     third = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=2))).id
-    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(fake_engine.create_fix()))
     assert b"1-0" in list_rerun_scenarios(cluster, worker, third)
 
 
-def test_occurrence_that_each_rerun_of_a_report_returns_is_kept_once(cluster, worker):
+def test_occurrence_that_each_recheck_of_a_report_returns_is_kept_once(cluster, worker):
     driver = Driver(cluster, worker)
     driver.submit_result(tasks.ExploreTask, create_report("none", 1, 0))
     driver.settle_campaign()
     for salt in (1, 2, 3):
         campaign = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=salt))).id
-        while "rerun" in cluster.admin.get_campaign(campaign).task_counts:
-            for task in worker.poll_tasks():
-                batches = tasks.create_hit_batches([b"1-1"] * bool(task.event_budget))
-                worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics()), hit_batches=batches))
+        observations = Observations(hit_scenarios=(b"1-1",))
+        outcome = tasks.Rechecked(fake_engine.create_fix(), observations=observations)
+        worker.submit_outcome(worker.take_task(tasks.RecheckTask), outcome)
+        worker.pass_reruns(campaign)
     assert sum(record.hit_count for record in list_records(cluster, records.HitsKept)) == 1
 
 

@@ -2,30 +2,24 @@
 
 import pytest
 from cluster_harness import create_spec
-from fake_engine import Behavior, write_builds
-from msgspec import structs
+from fake_engine import HALT, WEAK_EVIDENCE, Behavior, create_fix, write_builds
 from test_blocking_reports import FAILURE, submit_reports
 from test_reruns import PASSED
 
 from forkhunt.cluster import api, tasks
-from forkhunt.model.inheritance import UNREPRODUCED_REPORT
-from forkhunt.model.work import Observations, RecheckResult, Statistics
+from forkhunt.model.fixes import FixReason
 
-UNREPRODUCED = "on this version of forkhunt, the old builds do not diverge either"
+UNREPRODUCED = FixReason("unreproduced")
 
 
-def waive_reasons(cluster, worker, campaign, recheck_reasons=(UNREPRODUCED,), rerun_reasons=()):
+def waive_reasons(cluster, worker, campaign, recheck_reasons=(UNREPRODUCED,)):
     """Complete the tasks of `campaign`, and return how many waivers it then needs."""
     while not cluster.admin.get_campaign(campaign).is_settled:
         for task in worker.poll_tasks():
             if isinstance(task, tasks.ExploreTask):
                 worker.complete_unit(task)
             elif isinstance(task, tasks.RecheckTask):
-                result = RecheckResult(Statistics(), inconclusive_reasons=recheck_reasons)
-                worker.submit_outcome(task, tasks.Rechecked(result))
-            elif isinstance(task, tasks.RerunTask):
-                observations = Observations(inconclusive_reasons=rerun_reasons)
-                worker.submit_outcome(task, structs.replace(PASSED, observations=observations))
+                worker.submit_outcome(task, tasks.Rechecked(create_fix(*recheck_reasons)))
             else:
                 worker.submit_outcome(
                     task, tasks.Minimized(FAILURE) if isinstance(task, tasks.MinimizeTask) else PASSED
@@ -52,15 +46,14 @@ def test_waiver_of_an_unreproduced_finding_is_shown_and_covers_no_other_doubt(cl
     assert waive_reasons(cluster, worker, later := next(campaigns)) == 0
     assert len(cluster.admin.get_verdict(later).waivers) == 1
     for campaign in campaigns:
-        assert waive_reasons(cluster, worker, campaign, (UNREPRODUCED, "alpha stalls")) == 1
+        assert waive_reasons(cluster, worker, campaign, (UNREPRODUCED, HALT)) == 1
 
 
-@pytest.mark.parametrize(("kind", "expected"), [(UNREPRODUCED_REPORT, [1, 0]), ("other", [1, 1])])
-def test_report_that_its_replaced_builds_no_longer_show_needs_one_waiver(cluster, worker, kind, expected):
+@pytest.mark.parametrize(("reason", "expected"), [(UNREPRODUCED, [1, 0]), (WEAK_EVIDENCE, [1, 1])])
+def test_report_that_its_replaced_builds_no_longer_show_needs_one_waiver(cluster, worker, reason, expected):
     waive_reasons(cluster, worker, submit_reports(cluster, worker, FAILURE))
     campaigns = (cluster.start_campaign(Behavior(salt=salt), scenario_limit=4) for salt in (1, 2))
-    reasons = (kind,)
-    assert [waive_reasons(cluster, worker, item, rerun_reasons=reasons) for item in campaigns] == expected
+    assert [waive_reasons(cluster, worker, item, (reason,)) for item in campaigns] == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report follows the digest that it names")

@@ -15,12 +15,12 @@ from forkhunt.cluster.coordinator.state.hints import Queue
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.model.finding import Report
-from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
 
 PASSED = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)))
 OUTCOMES = {
     "analyze": tasks.Analyzed(Analysis(fake_engine.create_cause("bug"))),
-    "recheck": tasks.Rechecked(RecheckResult(Statistics())),
+    "recheck": tasks.Rechecked(fake_engine.create_fix()),
 }
 
 
@@ -204,7 +204,7 @@ def test_reruns_of_older_builds_do_not_starve_the_rechecks_that_a_campaign_waits
         apply_record(state, (1, index), records.CampaignStarted(name, name, spec, "admin", index))
     apply_record(state, (1, 2), records.CampaignClosed("settled", "stopped", 0.0))
     state.builds["blocked"].saved.add("finding")
-    fields = {"origin": "settled", "finding": "other", "cause": fake_engine.create_cause("bug")}
+    fields = {"origin": "settled", "item": "other", "forms": (), "cause": fake_engine.create_cause("bug")}
     recheck = tasks.RecheckTask(id="recheck", build_set="blocked", reproductions=(), event_budget=1, **fields)
     state.builds["blocked"].add_task(recheck)
     state.hints.add_cpu_seconds(Queue("settled"), 1.0)
@@ -228,7 +228,7 @@ def create_releases(directory, *names: str) -> CoordinatorState:
 @pytest.mark.parametrize("name", ["old", "blocked"])
 def test_rechecks_of_blocked_builds_use_up_neither_their_share_nor_that_of_older_builds(tmp_path, name):
     state = create_releases(tmp_path, "old", "blocked", "open", "latest")
-    fields = {"origin": "old", "finding": "other", "cause": fake_engine.create_cause("bug")}
+    fields = {"origin": "old", "item": "other", "forms": (), "cause": fake_engine.create_cause("bug")}
     recheck = tasks.RecheckTask(id="recheck", build_set="blocked", reproductions=(), event_budget=1, **fields)
     state.builds["blocked"].add_task(recheck)
     state.hints.add_cpu_seconds(Queue("blocked", has_only_checks=True), 20.0)

@@ -18,7 +18,6 @@ from forkhunt.model.work import (
     Confirmation,
     DuplicateHits,
     ExploreResult,
-    RecheckResult,
     Statistics,
 )
 
@@ -115,7 +114,7 @@ def test_closed_campaign_is_rechecked_for_a_later_finding(cluster, worker):
     other = fake_engine.create_reproduction(b"nearby", "other")
     recheck = worker.take_task(tasks.RecheckTask)
     assert len(recheck.reproductions) == 2
-    worker.submit_outcome(recheck, tasks.Rechecked(RecheckResult(Statistics(), candidates=(other,))))
+    worker.submit_outcome(recheck, tasks.Rechecked(fake_engine.create_fix(candidates=(other,))))
     assert [finding.status for finding in cluster.admin.list_findings(campaign)] == ["inconclusive"]
     assert cluster.admin.get_verdict(campaign).verdict == "incomplete"
 
@@ -127,7 +126,7 @@ def test_new_duplicate_needs_a_recheck_of_only_itself_and_the_minimized_form(
     clean = worker.run_clean_campaign()
     blocked = worker.save_finding("bug")
     first = worker.take_task(tasks.RecheckTask)
-    passed = tasks.Rechecked(RecheckResult(Statistics()))
+    passed = tasks.Rechecked(fake_engine.create_fix())
     if is_first_complete:
         worker.submit_outcome(first, passed)
         worker.pass_reruns(clean)

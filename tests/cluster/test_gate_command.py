@@ -113,7 +113,7 @@ def test_file_answers_only_for_its_own_campaign(cluster, run_gate, tmp_path, cap
 
 def test_reports_of_a_blocked_campaign_keep_text_as_text(worker, run_gate):
     campaign = worker.save_finding("]]></failure>\x00\n# a | `b` [c](d)")
-    exit_code, counts, root, markdown = run_gate(campaign, "--wait")
+    exit_code, counts, root, markdown = run_gate(campaign, "--wait", "--details")
     assert (exit_code, counts) == (1, [2, 2, 0])
     assert root.findall(".//failure")[1].get("message").endswith("]]></failure>\\x00\n# a | `b` [c](d)")
     assert "| `` alpha has the bug ]]></failure>\\x00 # a \\| `b` [c](d) `` |" in markdown

@@ -17,7 +17,7 @@ from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.files.bundle import read_bundle
-from forkhunt.model.work import Analysis, Confirmation, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, Confirmation
 
 
 def query_groups(cluster, campaign):
@@ -31,15 +31,16 @@ def test_later_campaign_has_its_own_bundle_and_client_names(cluster, worker, tmp
     recheck = worker.take_task(tasks.RecheckTask)
     # As an earlier release stored it: the summary has the name in the first campaign.
     cause = structs.replace(recheck.cause, clients=("beta",), summary="alpha: forks")
-    result = RecheckResult(Statistics(), fake_engine.create_reproduction(b"nearby", "bug"), cause=cause)
+    result = fake_engine.create_recurrence(fake_engine.create_reproduction(b"nearby", "bug"), cause)
     worker.submit_outcome(recheck, tasks.Rechecked(result))
     for _ in range(2):
         worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
 
-    for client in ("alpha", "beta"):
+    # Each team gets the occurrence that names its client.
+    for client, summary in (("alpha", "alpha has the bug bug"), ("beta", "beta: forks")):
         issue_certificate(cluster.directory / "tls", client, "reader", client)
         [finding] = cluster.connect_client("coordinator-0", client).list_findings(second)
-        assert (finding.clients, finding.summary, finding.status) == (("beta",), "beta: forks", "reproduces")
+        assert (finding.clients, finding.summary, finding.status) == ((client,), summary, "reproduces")
     assert query_groups(cluster, second).counts == {"beta": {"reproduces": 1}}
     assert query_groups(cluster, first).counts == {"alpha": {"reproduces": 1}}
     path = tmp_path / "finding.bundle"
@@ -80,7 +81,7 @@ def test_counts_by_status_follow_each_completed_task(cluster, worker, monkeypatc
     worker.save_finding("bug")
     campaign = cluster.start_campaign()
     assert query_groups(cluster, campaign).counts == {"alpha": {"pending": 1}}
-    outcome = tasks.Rechecked(RecheckResult(Statistics(), inconclusive_reasons=("alpha halts",)))
+    outcome = tasks.Rechecked(fake_engine.create_fix(fake_engine.HALT))
     worker.submit_outcome(worker.take_task(tasks.RecheckTask), outcome)
     assert query_groups(cluster, campaign).counts == {"alpha": {"inconclusive": 1}}
 

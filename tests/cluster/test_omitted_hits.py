@@ -90,9 +90,7 @@ def test_hits_that_cannot_be_regenerated_need_a_waiver_that_later_verdicts_show(
 def test_regeneration_gets_half_of_a_busy_fleet_and_forbids_clean_until_it_ends(cluster, omitted):
     cluster.stop_nodes("worker-0")
     worker, campaign = ScriptedWorker(cluster, coordinator="coordinator-1"), cluster.start_campaign()
-    worker.submit_outcome(
-        worker.take_task(tasks.RecheckTask), tasks.Rechecked(tasks.RecheckResult(Statistics()))
-    )
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(fake_engine.create_fix()))
     unit = worker.take_task(tasks.ExploreTask)
     assert [item.status for item in cluster.admin.list_findings(campaign)] == ["pending"]
     assigned = worker.poll_tasks(4)

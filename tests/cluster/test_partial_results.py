@@ -18,7 +18,6 @@ from forkhunt.model.work import (
     DuplicateHits,
     ExploreResult,
     Observations,
-    RecheckResult,
     Statistics,
 )
 
@@ -76,7 +75,8 @@ def test_divergence_blocks_although_its_task_fails(cluster, monkeypatch):
             tasks.ResultLimits(),
         ),
         tasks.Rechecked(
-            RecheckResult(Statistics(), None, CANDIDATES[:2], REPORTS[:2]), observations=OTHER_OBSERVATIONS
+            fake_engine.create_fix(candidates=CANDIDATES[:2], reports=REPORTS[:2]),
+            observations=OTHER_OBSERVATIONS,
         ),
         tasks.Analyzed(
             Analysis(candidates=CANDIDATES[:2]),

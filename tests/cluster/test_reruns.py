@@ -19,9 +19,9 @@ from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import derive_seed
-from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
 
-FIXED = tasks.Rechecked(RecheckResult(Statistics()))
+FIXED = tasks.Rechecked(fake_engine.create_fix())
 PASSED = tasks.Explored(ExploreResult(Statistics()))
 
 
@@ -183,7 +183,7 @@ def test_inconclusive_recheck_forbids_clean_until_waived(cluster):
     status = run_campaign(cluster, Behavior(defect="halts"))
     [reason] = status.verdict.reasons
     assert (reason.code, get_statuses(cluster, status.id)) == ("inconclusive", {"bug": "inconclusive"})
-    assert "alpha halts" in reason.message
+    assert "value that differed at height 3" in reason.message
     cluster.admin.make_decision(api.DecisionRequest("1", "waive", reason.subject, "a reason", status.id))
     assert cluster.admin.get_verdict(status.id).verdict == "clean"
 
@@ -193,7 +193,7 @@ def test_recheck_takes_the_forms_and_the_cause_of_one_origin_at_a_time(cluster, 
     cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1)))
     recheck = worker.take_task(tasks.RecheckTask)
     renamed = msgspec.structs.replace(recheck.cause, clients=("beta",))
-    result = RecheckResult(Statistics(), fake_engine.create_reproduction(b"nearby", "bug"), cause=renamed)
+    result = fake_engine.create_recurrence(fake_engine.create_reproduction(b"nearby", "bug"), renamed)
     worker.submit_outcome(recheck, tasks.Rechecked(result))
     for _ in range(2):
         worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))

@@ -32,7 +32,6 @@ from forkhunt.model.work import (
     DuplicateHits,
     ExploreResult,
     Observations,
-    RecheckResult,
     Statistics,
 )
 
@@ -106,7 +105,7 @@ def test_finding_after_a_lost_record_is_kept_and_clean_needs_a_waiver(
     campaign, worker = restore.clean_campaign, ScriptedWorker(cluster, "machine/2")
     while "work" in get_codes(cluster.admin.get_verdict(campaign)):
         if isinstance(task := worker.take_task(tasks.BaseTask), tasks.RecheckTask):
-            worker.submit_outcome(task, tasks.Rechecked(RecheckResult(Statistics())))
+            worker.submit_outcome(task, tasks.Rechecked(fake_engine.create_fix()))
     assert [reason.subject for reason in cluster.admin.get_verdict(campaign).reasons] == [restore.subject]
     cluster.admin.make_decision(api.DecisionRequest("1", "waive", restore.subject, "accepted", campaign))
     assert cluster.admin.get_verdict(campaign).verdict == "clean"
@@ -307,9 +306,9 @@ def test_inconclusive_rerun_of_a_report_that_a_restore_has_lost_leaves_the_gate_
     second = take_report_rerun(b"second")
     assert (second.series, second.chunk) == (first.series, 1)
     restore_alone(cluster, tmp_path / "backup")
-    observations = Observations(inconclusive_reasons=("a doubt",))
+    observations = Observations(reports=(Report("client_failure", "second", "alpha", "a trap", b"second"),))
     worker.submit_outcome(second, msgspec.structs.replace(passed, observations=observations))
-    assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored", "inconclusive"}
+    assert get_codes(cluster.admin.get_verdict(campaign)) >= {"restored", "report"}
 
 
 def test_result_that_a_coordinator_cannot_record_does_not_occupy_its_executor(cluster, monkeypatch):

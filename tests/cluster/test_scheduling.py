@@ -19,7 +19,6 @@ from forkhunt.model.work import (
     CorpusEntry,
     DuplicateHits,
     ExploreResult,
-    RecheckResult,
     SearchOptions,
     Statistics,
 )
@@ -162,7 +161,7 @@ def test_new_builds_are_rechecked_first_and_inherit_the_corpus_but_no_cause(clus
 
     cluster.start_campaign()
     [recheck] = worker.poll_tasks(2)
-    worker.submit_outcome(recheck, tasks.Rechecked(RecheckResult(Statistics())))
+    worker.submit_outcome(recheck, tasks.Rechecked(fake_engine.create_fix()))
     unit = worker.take_task(tasks.ExploreTask)
     assert (sum(unit.corpus.lengths.values()), unit.known.lengths) == (2, {})
 

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 
+import fake_engine
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ThreadCluster, get_codes, wait_until
@@ -17,7 +18,6 @@ from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError, UnavailableError
-from forkhunt.model.work import RecheckResult, Statistics
 
 
 @pytest.fixture
@@ -207,7 +207,7 @@ def test_restore_keeps_findings_and_forbids_clean_until_waived(cluster, worker, 
     worker.save_finding("bug")
     findings = list(cluster.admin.list_findings())
     campaign = cluster.start_campaign(scenario_limit=4)
-    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(RecheckResult(Statistics())))
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(fake_engine.create_fix()))
     worker.complete_unit(worker.take_task(tasks.ExploreTask))
     worker.poll_tasks(0)
     create_backup(cluster.config, "admin", tmp_path / "backup")

@@ -32,6 +32,7 @@ VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
 # Also version 1, with the records that were added for reruns and coverage.
 RERUNS = VERSION_1.with_name("version-1-reruns")
 OMITTED_HITS = VERSION_1.with_name("version-1-omitted-hits")
+CLOSURES = VERSION_1.with_name("version-1-closures")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
@@ -55,7 +56,12 @@ def remove_rerun_reason(verdict):
 
 
 def test_fixtures_have_every_record_type():
-    entries = [*read_entries(VERSION_1), *read_entries(RERUNS), *read_entries(OMITTED_HITS)]
+    entries = [
+        *read_entries(VERSION_1),
+        *read_entries(RERUNS),
+        *read_entries(OMITTED_HITS),
+        *read_entries(CLOSURES),
+    ]
     record_types = {type(records.decode_entry(entry).record) for entry in entries}
     assert record_types == set(typing.get_args(records.LogRecord))
 
@@ -155,7 +161,7 @@ def test_checkpoint_of_other_sources_is_ignored(tmp_path, name):
 
 
 @pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("directory", [VERSION_1, RERUNS], ids=lambda path: path.name)
+@pytest.mark.parametrize("directory", [VERSION_1, RERUNS, CLOSURES], ids=lambda path: path.name)
 def test_repeated_records_change_no_verdict_or_count(directory, seed):
     """A hedged request makes a second coordinator write the same records, at any later time."""
     entries = read_entries(directory)
@@ -179,6 +185,13 @@ def test_repeated_records_change_no_verdict_or_count(directory, seed):
     assert remove_kept_batches(actual) == remove_kept_batches(expected) != set()
     assert (actual.findings, actual.hit_counts) == (expected.findings, expected.hit_counts)
     assert (actual.campaigns, actual.builds) == (expected.campaigns, expected.builds)
+
+
+def test_checkpoint_keeps_closures_and_the_reasons_of_earlier_releases():
+    for directory in (CLOSURES, CLOSURES.with_name("inconclusive-7df98ba")):
+        state = replay_entries(read_entries(directory))
+        data = checkpoint.compress_checkpoint(msgspec.msgpack.encode(state))
+        assert state.decisions and checkpoint.decode_checkpoint(data) == state
 
 
 def test_large_entries_are_compressed_and_storage_still_finds_the_builds_of_a_large_campaign():

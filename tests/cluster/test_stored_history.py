@@ -15,7 +15,7 @@ from forkhunt.cluster.coordinator.http import monitoring
 from forkhunt.cluster.coordinator.scheduling import policy
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
-from forkhunt.model.work import Analysis, Confirmation, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, Confirmation, ExploreResult, Statistics
 
 SMALL_COUNT = 2 * tuning.MAX_OLD_VISITS
 LARGE_COUNT = 2000
@@ -44,7 +44,7 @@ def run_task(assignment, bug=None, hit_count=0):
                 (Confirmation(task.replay_count, task.replay_count),) * len(task.forms)
             ), 1.0
         case tasks.RecheckTask():
-            return tasks.Rechecked(RecheckResult(Statistics())), 3.0
+            return tasks.Rechecked(fake_engine.create_fix()), 3.0
     return tasks.Explored(ExploreResult(Statistics())), 1.0
 
 

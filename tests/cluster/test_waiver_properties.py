@@ -4,7 +4,7 @@ from random import Random
 
 import fake_engine
 import pytest
-from cluster_harness import COORDINATORS, get_codes
+from cluster_harness import COORDINATORS, get_codes, is_background_check
 from fake_engine import Behavior
 from msgspec import structs
 
@@ -77,6 +77,9 @@ class Driver:
         return verdict
 
     def _complete_task(self, task, *reports, **observations):
+        if isinstance(task, tasks.RecheckTask):
+            self._worker.complete_check(task, reports=reports)
+            return
         if not isinstance(task, tasks.MinimizeTask):
             result = ExploreResult(fake_engine.create_statistics(4), reports=reports)
             self._worker.submit_outcome(
@@ -125,9 +128,20 @@ def test_frequent_bug_needs_few_waivers(cluster, worker, kind, task_type):
         driver.submit_result(task_type, create_report(kind, 1, index))
     driver.settle_campaign()
     assert driver.waive_reasons({1}, waives_unexplained=True).verdict == "clean"
-    assert driver.waiver_count == (
-        1 if kind in ("switches", "backtrace", "code_path") else tuning.MAX_SEPARATE_WAIVERS + 1
+    # The last waiver is that of the `unexplained` occurrences.
+    assert driver.waiver_count == 1 + (
+        1 if kind in ("switches", "backtrace", "code_path") else tuning.MAX_SEPARATE_WAIVERS
     )
+
+
+def test_waiver_of_a_failure_covers_no_other_scenario_with_the_same_evidence(cluster, worker):
+    """Two bugs in straight-line code have one backtrace, one intervention and one code path."""
+    driver = Driver(cluster, worker)
+    for index in range(2):
+        driver.submit_result(tasks.ScenarioTask, create_report("switches", 1, index))
+    driver.settle_campaign()
+    assert get_codes(driver.waive_reasons({1}, waives_unexplained=False)) == {"unexplained"}
+    assert driver.waive_reasons({1}, waives_unexplained=True).verdict == "clean"
 
 
 def test_waiver_of_untested_occurrences_covers_no_later_ones(cluster, worker):
@@ -140,7 +154,7 @@ def test_waiver_of_untested_occurrences_covers_no_later_ones(cluster, worker):
 
 
 def list_rerun_scenarios(cluster, worker, campaign, *reports):
-    """Complete the reruns that `campaign` owes, each with `reports`, and return their scenarios."""
+    """Complete the checks that `campaign` owes, each with `reports`, and return the reruns' scenarios."""
     scenarios = set()
     while "rerun" in cluster.admin.get_campaign(campaign).task_counts:
         for task in worker.poll_tasks():
@@ -149,7 +163,8 @@ def list_rerun_scenarios(cluster, worker, campaign, *reports):
                     scenarios.update(
                         tasks.decode_batch(task.batch_kind, cluster.read_payload(task, position))
                     )
-                worker.submit_outcome(task, tasks.Explored(ExploreResult(Statistics(), reports=reports)))
+            if is_background_check(task):
+                worker.complete_check(task, reports=reports)
     return scenarios
 
 
@@ -236,19 +251,17 @@ def test_every_occurrence_of_the_search_is_rerun_on_later_builds(cluster, worker
 
 
 @pytest.mark.parametrize("is_concurrent", [True, False])
-def test_waiver_of_an_inconclusive_rerun_covers_only_reports_of_its_cause(cluster, worker, is_concurrent):
+def test_waiver_of_an_inconclusive_recheck_covers_only_reports_of_its_cause(cluster, worker, is_concurrent):
     driver = Driver(cluster, worker)
     later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1))).id
     complete_task = driver._complete_task
-    doubt = tasks.Explored(
-        ExploreResult(Statistics()), observations=Observations(inconclusive_reasons=("alpha still traps",))
-    )
+    doubt = tasks.Rechecked(fake_engine.create_fix(fake_engine.WEAK_EVIDENCE))
 
     def submit_reports(*reports):
         cluster.admin.submit_scenarios(driver.campaign, [repr(reports).encode()])
         while any(cluster.admin.get_campaign(key).task_counts for key in (driver.campaign, later)):
             for task in worker.poll_tasks():
-                if getattr(task, "batch_kind", None) in tasks.REPORT_KINDS:
+                if isinstance(task, tasks.RecheckTask):
                     worker.submit_outcome(task, doubt)
                 else:
                     complete_task(task, *reports * isinstance(task, tasks.ScenarioTask))
@@ -294,4 +307,4 @@ def test_each_cause_of_one_symptom_gets_the_test_of_a_fix(cluster, worker, kind)
         minimized = structs.replace(report, cause=cause, minimized_scenario=b"minimized %d" % get_bug(report))
         worker.submit_outcome(task, tasks.Minimized(minimized))
     later = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(salt=1)))
-    assert later.task_counts == {"rerun": len(reports) + len(set(bugs))}
+    assert later.task_counts == {"rerun": len(reports), "recheck": len(set(bugs))}

@@ -1,7 +1,7 @@
 """Archives a data directory of this release: python tests/gate/create_data_directory.py OUTPUT.tar.xz
 
-It has a finding, a diagnosed report and a corpus, all from the real engine. The archive of a published
-release is never regenerated.
+It has a finding, a diagnosed report, their bundles, a corpus, and waivers of inconclusive fixes, all from the
+real engine. The archive of a published release is never regenerated.
 """
 
 import sys
@@ -25,12 +25,22 @@ def create_archive(output_path: Path, directory: Path) -> None:
         path.write_text(source.read_text().replace('"go"', '"c-previous"'))
     gate.call_json_command("cluster", "up", "--jobs", 2)
     try:
-        gate.complete_campaign(workspace.write_campaign(builds), *scenarios)
+        campaign = gate.complete_campaign(workspace.write_campaign(builds), *scenarios)
+        reports = [item["id"] for item in gate.list_reports(campaign) if item["is_blocking"]]
+        items = [*gate.list_findings(campaign), *reports]
+        bundles = list(map(gate.export_bundle, items))
+        # Without a correct build to compare with, no fix can be shown.
+        rebuilt = workspace.rebuild_client(faulty["c"])
+        builds = {"c": rebuilt, "c-previous": workspace.rebuild_client(rebuilt)}
+        campaign = gate.complete_campaign(workspace.write_campaign(builds, "scenarios = 3"))
+        for reason in gate.assert_verdict(campaign, "incomplete")["reasons"]:
+            gate.waive_subject(campaign, reason["subject"])
+        print(items, gate.assert_verdict(campaign, "clean"))
     finally:
         gate.call_command("cluster", "down")
     # The rest of the directory has private keys, ports and log files.
     with tarfile.open(output_path, "w:xz") as archive:
-        for path in sorted(gate.directory.glob("storage-?")):
+        for path in [*sorted(gate.directory.glob("storage-?")), *bundles]:
             archive.add(path, path.name)
 
 

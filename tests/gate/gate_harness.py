@@ -119,7 +119,7 @@ class Gate:
 
     def query_verdict(self, campaign: str | Path, *options: object) -> dict:
         """Return the verdict of `forkhunt gate`, which must agree with the exit code."""
-        result = self.call_command("gate", campaign, *options, "--json")
+        result = self.call_command("gate", campaign, *options, "--details", "--json")
         assert result.exit_code in EXIT_CODES.values(), result
         assert "timed out" not in result.stderr, result
         verdict = json.loads(result.stdout)
@@ -159,6 +159,9 @@ class Gate:
 
     def waive_subject(self, campaign: str, subject: str) -> None:
         self.call_json_command("findings", "waive", subject, "--campaign", campaign, "--reason", "accepted")
+
+    def close_item(self, campaign: str, item: str) -> None:
+        self.call_json_command("findings", "close", item, "--campaign", campaign, "--reason", "fixed")
 
     def export_bundle(self, item: str) -> Path:
         path = self.directory.parent / f"{item}.bundle"

@@ -142,3 +142,26 @@ def test_new_bug_in_the_same_function_does_not_take_over_a_fixed_finding(gate, w
     findings = gate.list_findings(campaign)
     assert {findings[key]["status"] for key in old_findings} == {"fixed"}, findings
     assert {findings[key]["status"] for key in findings.keys() - old_findings} == {"reproduces"}
+
+
+@pytest.mark.slow
+def test_closure_holds_for_later_releases_until_the_bug_returns(gate, workspace):
+    """Two builds of one client give no evidence of a fix, because both can have the bug."""
+    faulty, correct = workspace.build_clients("rare-credit"), workspace.build_clients()
+
+    def complete_campaign(builds, *scenarios):
+        return gate.complete_campaign(workspace.write_campaign(builds, "scenarios = 3"), *scenarios)
+
+    [finding] = gate.assert_verdict(complete_campaign(faulty, workspace.write_transfers(9173)), "blocked")[
+        "findings"
+    ]
+    others = {"go": correct["go"], "rust": correct["rust"]}
+    campaign = complete_campaign(others)
+    [reason] = gate.assert_verdict(campaign, "incomplete")["reasons"]
+    assert (reason["code"], reason["item"], reason["clients"]) == ("inconclusive", finding, ["c"])
+    gate.close_item(campaign, finding)
+    later = complete_campaign({name: workspace.rebuild_client(path) for name, path in others.items()})
+    for key in (campaign, later):
+        assert [closure["subject"] for closure in gate.assert_verdict(key, "clean")["closures"]] == [finding]
+    reverted = complete_campaign(others | {"c": workspace.rebuild_client(faulty["c"])})
+    assert gate.assert_verdict(reverted, "blocked")["closures"] == []

@@ -11,11 +11,29 @@ REPORT = "report-4c7f2569670819c9"
 
 
 @pytest.fixture(autouse=True)
-def extract_data_directory(tmp_path):
-    with tarfile.open(INPUTS / "data-directory-1.tar.xz") as archive:
+def extract_data_directory(tmp_path, version):
+    with tarfile.open(INPUTS / f"data-directory-{version}.tar.xz") as archive:
         archive.extractall(tmp_path / "cluster", filter="data")
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("version", ["7df98ba"])
+def test_stored_bundles_replay_and_waivers_cover_the_repeated_rechecks(gate):
+    items = [FINDING, "report-0d49dc379f85ae61", "report-929f810623365202"]
+    verdict = gate.assert_verdict("campaign-f86ef114e5393985", "blocked")
+    assert verdict["findings"] + verdict["blocking_reports"] == items
+    for item in items:
+        replay = call_json_command("replay", gate.directory / f"{item}.bundle", "--minimized")
+        assert replay["reproduced_count"] == 1
+
+    waived = "campaign-7fd27e673e0ab10a"
+    verdict = gate.assert_verdict(waived, "clean")
+    assert verdict["waiver_count"] == 3
+    assert gate.get_status(waived)["cpu_seconds"]["recheck"] > 0
+    assert gate.list_findings(waived)[FINDING]["status"] == "inconclusive"
+
+
+@pytest.mark.parametrize("version", ["1"])
 def test_stored_finding_and_report_replay_and_block_until_each_is_fixed(gate, workspace):
     assert gate.assert_verdict(CAMPAIGN, "blocked")["findings"] == [FINDING]
     assert gate.list_findings(CAMPAIGN)[FINDING]["locations"][0]["function"] == "execute_transaction"

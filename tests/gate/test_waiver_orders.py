@@ -34,4 +34,8 @@ def test_waivers_of_one_trap_never_cover_the_other(gate, workspace, seed):
     waiver_count += waive_reports(ACCEPTED_AMOUNT)
     gate.assert_verdict(campaign, "incomplete")
     assert waiver_count + waive_reports(HIDDEN_AMOUNT) + waive_reports(ACCEPTED_AMOUNT) == 2
+    # The other four submissions of the accepted trap are only similar to the waived one.
+    [reason] = gate.assert_verdict(campaign, "incomplete")["reasons"]
+    assert reason["code"] == "unexplained"
+    gate.waive_subject(campaign, reason["subject"])
     gate.assert_verdict(campaign, "clean")

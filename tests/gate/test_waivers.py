@@ -22,6 +22,10 @@ def test_waiver_covers_later_occurrences_of_its_bug_only(gate, workspace, patch,
     waive_reports(gate, campaign)
     gate.submit_scenarios(campaign, workspace.write_transfers(1, 9173, seed=7))
     gate.wait_until_settled(campaign)
+    if patch == "two-traps":  # The waiver of a failure covers only its own scenario.
+        [reason] = gate.assert_verdict(campaign, "incomplete")["reasons"]
+        assert reason["code"] == "unexplained"
+        gate.waive_subject(campaign, reason["subject"])
     gate.assert_verdict(campaign, "clean")
 
     gate.submit_scenarios(campaign, INPUTS / second)

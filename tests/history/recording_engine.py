@@ -11,7 +11,7 @@ import msgspec
 
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
-from forkhunt.model.work import ExploreRequest, ExploreResult, RecheckRequest, RecheckResult, RerunRequest
+from forkhunt.model.work import ExploreRequest, ExploreResult, RerunRequest, VerifyRequest, VerifyResult
 from history.events import Recheck, Recorder, UnitFinished, UnitStarted, compute_builds_key, get_time
 
 FACTORY = "history.recording_engine:RecordingEngine"
@@ -37,16 +37,16 @@ class RecordingEngine:
         return self._record_unit(scenarios, lambda: self._engine.run_scenarios(scenarios, known))
 
     def rerun(self, request: RerunRequest) -> ExploreResult:
-        settings = request.digests, request.event_budget, request.has_shadows
+        settings = request.digests, request.has_shadows
         keys = tuple(self._compute_key((scenario, settings)) for scenario in request.scenarios)
         return self._record_unit(
             (request.scenarios, request.digests), lambda: self._engine.rerun(request), keys
         )
 
-    def recheck(self, request: RecheckRequest, old_builds) -> RecheckResult:
-        result = self._engine.recheck(request, old_builds)
-        if result.reproduction is None and not result.inconclusive_reasons:
-            self._recorder.record_event(Recheck(self._builds, request.cause.signature, get_time()))
+    def verify(self, request: VerifyRequest, old_builds) -> VerifyResult:
+        result = self._engine.verify(request, old_builds)
+        if (cause := request.target.cause) and result.fix.status == "fixed":
+            self._recorder.record_event(Recheck(self._builds, cause.signature, get_time()))
         return result
 
     def _compute_key(self, inputs: object) -> str:

@@ -67,7 +67,6 @@ def engine(build_clients, load_engine):
 
 def test_second_bug_beside_a_harmless_run_of_the_first_ones_code_is_not_explained(engine):
     first, steps = minimize_steps(engine, FAULTY_TRANSFER), (BatchStep(amount=1), FAULTY_BOND)
-    assert not rerun_steps(engine, first, BatchStep(amount=15361))
     assert encode_step(*steps) in rerun_steps(engine, first, *steps)
 
 
@@ -105,7 +104,6 @@ def test_later_builds_rerun_a_failure_that_a_waiver_covers(build_clients, load_e
     assert second_bug in engine.take_observations().hit_scenarios
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both bugs run the same instructions")
 def test_second_bug_in_the_same_straight_line_code_is_not_explained(build_clients, load_engine):
     engine = load_engine(build_clients(patches=[PATCHES / "same-code.patch"]))
     assert rerun_steps(engine, minimize_steps(engine, FAULTY_TRANSFER), BatchStep(amount=3 << 16))

@@ -63,7 +63,7 @@ def test_rare_bug_is_stored_after_many_occurrences_of_a_known_one(engine, has_pe
     report_filter = search_transfers(engine, known, [*FIRST_AMOUNTS, SECOND_AMOUNT])
     ((report, _),) = report_filter.reports
     assert list_amounts(engine, report.scenario, *report.other_scenarios) == [SECOND_AMOUNT]
-    assert not report_filter.untested_counts
+    assert report_filter.untested_counts.total() == len(FIRST_AMOUNTS)
 
 
 def test_occurrences_before_the_first_cause_is_known_are_tested_by_its_minimization(engine):
@@ -73,7 +73,7 @@ def test_occurrences_before_the_first_cause_is_known_are_tested_by_its_minimizat
     observations = engine.take_observations()
     (variant,) = observations.reports
     assert list_amounts(engine, variant.scenario, *variant.other_scenarios) == [SECOND_AMOUNT]
-    assert observations.untested_counts == ()
+    assert observations.untested_counts == ((report.identity, len(FIRST_AMOUNTS) - 1),)
 
 
 def test_occurrences_beyond_the_size_limit_are_counted(engine, monkeypatch):

@@ -1,11 +1,12 @@
 """Puts chosen findings and reports into a cluster."""
 
+import fake_engine
 from cluster_harness import ScriptedWorker
 from fake_engine import create_cause, create_reproduction, create_statistics
 from msgspec import structs
 
 from forkhunt.cluster import tasks
-from forkhunt.model.work import Analysis, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import Analysis, ExploreResult
 
 
 def submit_result(cluster, campaign, result):
@@ -13,7 +14,7 @@ def submit_result(cluster, campaign, result):
     worker = ScriptedWorker(cluster)
     cluster.admin.submit_scenarios(campaign, [repr(result).encode()])
     while isinstance(task := worker.take_task(tasks.BaseTask), tasks.RecheckTask):
-        worker.submit_outcome(task, tasks.Rechecked(RecheckResult(Statistics())))
+        worker.submit_outcome(task, tasks.Rechecked(fake_engine.create_fix()))
     worker.submit_outcome(task, tasks.Explored(result))
 
 

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import fake_engine
 from cluster_harness import ScriptedWorker
 from msgspec import structs
 from playwright.sync_api import expect
@@ -16,7 +17,7 @@ from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Report
-from forkhunt.model.work import ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import ExploreResult, Statistics
 
 BUNDLE_PATH = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1" / "fork-format-2.bundle"
 MARKUP = '<img src=x onerror="document.title=1">'
@@ -121,13 +122,15 @@ def test_inconclusive_finding_shows_its_reason_to_unrestricted_readers(cluster, 
     worker = ScriptedWorker(cluster)
     campaign = worker.run_clean_campaign()
     worker.save_finding("bug")
-    result = RecheckResult(Statistics(), inconclusive_reasons=("beta halts",))
+    result = fake_engine.create_fix(fake_engine.HALT)
     worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(result))
     [finding] = cluster.admin.list_findings(campaign)
-    assert "beta halts" in format_finding(finding)
+    assert "value that differed at height 3" in format_finding(finding)
 
     page.goto(f"{start_proxy()}#{campaign}?item={finding.id}")
-    expect(page.locator("#item")).to_contain_text("Not shown to be fixed: beta halts")
+    expect(page.locator("#item")).to_contain_text(
+        "Not shown to be fixed: these builds do not report the value"
+    )
 
     issue_certificate(cluster.directory / "tls", "alpha-team", "reader", "alpha")
     page.goto(f"{start_proxy('alpha-team')}#{campaign}?item={finding.id}")

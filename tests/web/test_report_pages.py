@@ -4,6 +4,7 @@ import re
 from typing import get_args
 
 from cluster_harness import ScriptedWorker
+from fake_engine import WEAK_EVIDENCE, Behavior, create_fix
 from msgspec import structs
 from playwright.sync_api import expect
 from scripted_results import create_causes, save_causes, submit_result
@@ -81,3 +82,48 @@ def test_title_is_the_first_line_of_the_minimized_message(cluster, start_proxy, 
     worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
     page.goto(f"{start_proxy()}#{campaign}?item={summary.id}")
     expect(page.locator("#item-summary h3").first).to_have_text(re.compile(r"traps on node 0$"))
+
+
+def test_inconclusive_report_has_a_link_an_owner_and_a_command_until_it_is_closed(cluster, start_proxy, page):
+    worker, report = (
+        ScriptedWorker(cluster),
+        Report("client_failure", "trap", "alpha", "alpha traps", b"traps"),
+    )
+    [summary] = submit_reports(cluster, worker.run_clean_campaign(), report)
+    worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(report))
+    campaign = cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), tasks.Rechecked(create_fix(WEAK_EVIDENCE)))
+    worker.complete_unit(worker.take_task(tasks.ExploreTask))
+    worker.pass_reruns(campaign)
+    worker.poll_tasks(0)
+    command = f"forkhunt findings close {summary.id} --campaign {campaign} --reason TEXT"
+
+    page.goto(f"{start_proxy()}#{campaign}")
+    expect(page.locator("#reasons")).to_contain_text(command)
+    expect(page.locator(".owner").first).to_contain_text("1 not yet verified")
+    expect(page.locator("#reports")).to_contain_text("alpha traps")
+    page.locator("#reasons").get_by_role("link", name="2 of 20 runs").click()
+    expect(page.locator("#item-summary")).to_contain_text("Not shown to be fixed: the bug is gone")
+    expect(page.locator("#item-summary")).to_contain_text(command)
+
+    cluster.admin.make_decision(api.DecisionRequest("close", "close", summary.id, "commit 1a2b", campaign))
+    expect(page.locator("#verdict-name")).to_have_text("clean")
+    expect(page.locator("#reasons")).to_contain_text(f"closed by admin: {summary.id}: commit 1a2b")
+    expect(page.locator("#item-summary")).to_contain_text("Closed by admin: commit 1a2b")
+
+
+def test_client_filter_applies_to_reports_and_going_back_keeps_the_position(cluster, start_proxy, page):
+    campaign = ScriptedWorker(cluster).run_clean_campaign()
+    names = ("alpha", "beta")
+    submit_reports(cluster, campaign, *(Report("stall", key, key, f"{key} stalls", b"") for key in names))
+    page.set_viewport_size({"width": 1000, "height": 400})
+    page.goto(f"{start_proxy()}#{campaign}?client=beta")
+    link = page.locator("#reports").get_by_role("link")
+    expect(link).to_have_text(["beta stalls"])
+    link.scroll_into_view_if_needed()
+    position = page.evaluate("scrollY")
+    assert position > 0
+    link.click()
+    expect(page.locator("#item h3")).to_contain_text("beta stalls")
+    page.go_back()
+    expect(link).to_be_in_viewport()

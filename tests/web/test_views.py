@@ -3,6 +3,7 @@
 import re
 from urllib.parse import urlsplit
 
+import fake_engine
 from cluster_harness import ScriptedWorker, wait_until
 from fake_engine import Behavior, create_statistics
 from msgspec import structs
@@ -12,7 +13,7 @@ from scripted_results import create_causes, save_causes, submit_result
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.finding import Report
-from forkhunt.model.work import CorpusEntry, ExploreResult, RecheckResult, Statistics
+from forkhunt.model.work import CorpusEntry, ExploreResult, Statistics
 
 
 def merge_findings(cluster, subject, target):
@@ -117,7 +118,7 @@ def test_progress_names_startup_and_rechecks_and_the_time_left(cluster, start_pr
 
     expect_activity("starting: loading the builds, rechecking earlier findings (1 left)")
     while not isinstance(task := worker.take_task(tasks.BaseTask), tasks.ExploreTask):
-        worker.submit_outcome(task, tasks.Rechecked(RecheckResult(Statistics())))
+        worker.submit_outcome(task, tasks.Rechecked(fake_engine.create_fix()))
     worker.complete_unit(task)
     expect_activity("searching")
     worker.complete_unit(worker.take_task(tasks.ExploreTask))

@@ -1,5 +1,6 @@
 """`forkhunt campaign`."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -9,6 +10,7 @@ from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster.admin import campaigns
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.redaction import redact_status
 from forkhunt.cluster.admin.text import format_progress, format_verdict
 from forkhunt.cluster.api import CampaignStatus
 
@@ -33,7 +35,7 @@ def start_campaign(
     status = client.start_campaign(spec, builds)
     if status.close_reason is not None:
         output.print_progress("this campaign has already closed; another seed starts a new one")
-    output.print_result(status, status.id, as_json)
+    output.print_result(_select_details(status), status.id, as_json)
 
 
 @app.command("submit")
@@ -51,10 +53,13 @@ def submit_scenarios(
 @app.command("status")
 @options.pass_client
 def show_status(
-    campaign: CampaignArgument, client: ClusterClient, as_json: output.JsonOption = False
+    campaign: CampaignArgument,
+    client: ClusterClient,
+    shows_details: output.DetailsOption = False,
+    as_json: output.JsonOption = False,
 ) -> None:
     """Print a campaign's progress and verdict."""
-    _print_status(client.get_campaign(campaign), as_json)
+    _print_status(client.get_campaign(campaign), as_json, shows_details)
 
 
 @app.command("stop")
@@ -70,11 +75,16 @@ def stop_campaign(
 @options.pass_client
 def list_campaigns(client: ClusterClient, as_json: output.JsonOption = False) -> None:
     """List the campaigns, oldest first."""
-    statuses = client.list_campaigns()
+    statuses = list(map(_select_details, client.list_campaigns()))
     lines = [f"{status.id}  {status.verdict.verdict:<10}  {format_progress(status)}" for status in statuses]
     output.print_result({"campaigns": statuses}, "\n".join(lines) or "no campaigns", as_json)
 
 
-def _print_status(status: CampaignStatus, as_json: bool) -> None:
+def _select_details(status: CampaignStatus, shows_details: bool = False) -> CampaignStatus:
+    return status if shows_details or sys.stdout.isatty() else redact_status(status)
+
+
+def _print_status(status: CampaignStatus, as_json: bool, shows_details: bool = False) -> None:
+    status = _select_details(status, shows_details)
     text = f"{status.id}\n{format_progress(status)}\nverdict: {format_verdict(status.verdict)}"
     output.print_result(status, text, as_json)

@@ -41,7 +41,11 @@ def run_demo(
         builds = build_clients(directory / name, bugs=bugs, report_progress=print_progress)
         # Both campaigns share a cluster directory, so the second rechecks the findings of the first.
         return run_with_progress(
-            builds.campaign_path, directory / "cluster", job_count, scenario_count=scenario_count
+            builds.campaign_path,
+            directory / "cluster",
+            job_count,
+            scenario_count=scenario_count,
+            shows_details=True,
         )
 
     show(f"== 1. A campaign on clients with seeded bugs: {', '.join(demo.bugs)}\n")

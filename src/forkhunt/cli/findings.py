@@ -2,7 +2,7 @@
 
 import secrets
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 import typer
@@ -11,8 +11,8 @@ from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
-from forkhunt.cluster.admin.text import format_finding, format_report
-from forkhunt.cluster.api import BuildSet, Decision, DecisionRequest
+from forkhunt.cluster.admin.text import format_earlier_report, format_finding, format_report
+from forkhunt.cluster.api import BuildSet, Decision, DecisionAction, DecisionRequest, is_report_id
 from forkhunt.explain.wording import convert_cause, format_evidence, format_stored_values
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 
@@ -34,10 +34,11 @@ def list_findings(
     """List every finding that was ever saved. With --campaign, list its reports too."""
     findings = list(client.list_findings(campaign))
     reports = [] if campaign is None else client.list_reports(campaign)
+    earlier_reports = [] if campaign is None else client.list_earlier_reports(campaign)
     lines = [*map(format_finding, findings), *map(format_report, reports)]
-    output.print_result(
-        {"findings": findings, "reports": reports}, "\n".join(lines) or "no findings", as_json
-    )
+    lines += (format_earlier_report(report) for report in earlier_reports if report.status != "fixed")
+    result = {"findings": findings, "reports": reports, "earlier_reports": earlier_reports}
+    output.print_result(result, "\n".join(lines) or "no findings", as_json)
 
 
 @app.command("show")
@@ -49,7 +50,7 @@ def show_finding(
     as_json: output.JsonOption = False,
 ) -> None:
     """Print a finding's cause, split, builds and history, or a report's message and builds."""
-    if item.startswith("report-"):
+    if is_report_id(item):
         _show_report(client, item, as_json)
         return
     detail = client.get_finding(item, campaign)
@@ -95,7 +96,7 @@ def export_bundle(
     as_json: output.JsonOption = False,
 ) -> None:
     """Write a bundle, which replays with no cluster."""
-    if campaign is None and occurrence is None and not item.startswith("report-"):
+    if campaign is None and occurrence is None and not is_report_id(item):
         blocked = (status.id for status in reversed(client.list_campaigns()) if status.verdict.finding_count)
         campaign = next(
             (key for key in blocked if client.get_finding(item, key).finding.status == "reproduces"), None
@@ -144,6 +145,36 @@ def waive_reason(
     _make_decision(client, "waive", subject, reason, campaign, as_json)
 
 
+@app.command("close")
+@options.pass_client
+def close_item(
+    item: ItemArgument,
+    campaign: Annotated[
+        str, typer.Option("--campaign", metavar="ID", help="The campaign on the fixed builds.")
+    ],
+    reason: ReasonOption,
+    client: ClusterClient,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Accept an inconclusive fix, for this and all later releases. If the bug returns, it blocks again."""
+    _make_decision(client, "close", item, reason, campaign, as_json)
+
+
+@app.command("blame")
+@options.pass_client
+def declare_culprit(
+    item: ItemArgument,
+    culprit: Annotated[
+        str, typer.Argument(metavar="BUILD", help="The name of the faulty build, from `findings show`.")
+    ],
+    reason: ReasonOption,
+    client: ClusterClient,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Declare or correct which build is at fault. Its fix is then tested again on all other builds."""
+    _make_decision(client, "blame", item, reason, culprit, as_json)
+
+
 def _show_report(client: ClusterClient, report_id: str, as_json: bool) -> None:
     detail = client.get_report(report_id)
     lines = [
@@ -160,7 +191,7 @@ def _format_builds(build_set: BuildSet) -> list[str]:
 
 def _make_decision(
     client: ClusterClient,
-    action: Literal["merge", "split", "waive"],
+    action: DecisionAction,
     subject: str,
     reason: str,
     target: str | None,
@@ -172,7 +203,7 @@ def _make_decision(
 
 
 def _format_decision(decision: Decision) -> str:
-    target = f" into {decision.target}" if decision.action == "merge" else ""
+    target = {"merge": f" into {decision.target}", "blame": f" on {decision.target}"}.get(decision.action, "")
     return (
         f"{decision.id}: {decision.action} {decision.subject}{target}, by {decision.actor}: {decision.reason}"
     )

@@ -1,6 +1,7 @@
 """`forkhunt gate`. Release scripts call it often, so it imports little."""
 
 import math
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +11,8 @@ from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cli.report_files import truncate_reports
 from forkhunt.cluster.admin.gate import query_verdict
-from forkhunt.cluster.admin.text import format_verdict
+from forkhunt.cluster.admin.redaction import redact_verdict
+from forkhunt.cluster.admin.text import add_cluster_option, format_verdict
 from forkhunt.cluster.api import EXIT_CODES
 from forkhunt.model.campaign import parse_duration
 
@@ -33,12 +35,25 @@ def query_gate(
     markdown_path: Annotated[
         Path | None, typer.Option("--markdown", metavar="FILE", help="Write a Markdown report.")
     ] = None,
+    shows_details: output.DetailsOption = False,
     as_json: output.JsonOption = False,
 ) -> None:
     """Print the verdict, and exit with 0 (clean), 1 (blocked), 3 (incomplete) or 4 (unavailable)."""
     truncate_reports(filter(None, (junit_path, markdown_path)))
     timeout_s = parse_duration(timeout) if timeout is not None else math.inf if waits else 0.0
     client = options.create_client(directory, identity, coordinators)
-    verdict = query_verdict(client, campaign, timeout_s, junit_path, markdown_path, output.print_progress)
+    verdict = query_verdict(
+        client,
+        campaign,
+        timeout_s,
+        junit_path,
+        markdown_path,
+        output.print_progress,
+        writes_details=shows_details,
+    )
+    if directory != options.DEFAULT_DIRECTORY:
+        verdict = add_cluster_option(verdict, directory)
+    if not (shows_details or sys.stdout.isatty()):
+        verdict = redact_verdict(verdict)
     output.print_result(verdict, format_verdict(verdict), as_json)
     raise typer.Exit(EXIT_CODES[verdict.verdict])

@@ -17,6 +17,12 @@ EXIT_INTERNAL_ERROR: Final = 70
 EXIT_INTERRUPTED: Final = 130
 EXIT_BROKEN_PIPE: Final = 141
 
+DetailsOption = Annotated[
+    bool,
+    typer.Option(
+        "--details", help="Describe bugs outside a terminal too. A CI log then shows how to exploit them."
+    ),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on stdout.")]
 
 

@@ -1,6 +1,7 @@
 """`forkhunt run`."""
 
 import math
+import shlex
 import shutil
 import signal
 import sys
@@ -19,7 +20,9 @@ from forkhunt.cli.report_groups import group_reports
 from forkhunt.cli.run_display import format_summary, format_totals, show_progress_bar
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.local_run import CampaignResult, run_campaign
+from forkhunt.cluster.admin.redaction import redact_finding, redact_report, redact_status
 from forkhunt.cluster.admin.text import (
+    add_cluster_option,
     format_finding,
     format_progress,
     format_report,
@@ -54,6 +57,7 @@ def run_campaign_file(
     seed: options.SeedOption = None,
     strategy: options.StrategyOption = None,
     engine: options.EngineOption = DEFAULT_ENGINE,
+    shows_details: output.DetailsOption = False,
     as_json: output.JsonOption = False,
 ) -> None:
     """Start a local cluster, run the campaign, finish its triage, and exit with the verdict.
@@ -64,10 +68,26 @@ def run_campaign_file(
     # A shell starts a background job with SIGINT ignored.
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)
-    result = run_with_progress(path, directory, job_count, duration, scenario_count, seed, strategy, engine)
-    text = (
-        format_summary(result, shutil.get_terminal_size()) if sys.stdout.isatty() else format_result(result)
+    result = run_with_progress(
+        path,
+        directory,
+        job_count,
+        duration,
+        scenario_count,
+        seed,
+        strategy,
+        engine,
+        shows_details=shows_details,
     )
+    if sys.stdout.isatty():
+        text = format_summary(result, shutil.get_terminal_size())
+    else:
+        text = format_result(result if shows_details else redact_result(result))
+    if any(reason.command for reason in result.status.verdict.reasons):
+        command = shlex.join(["forkhunt", "cluster", "up", "--cluster", str(directory)])
+        output.print_progress(
+            f"`forkhunt findings` needs the cluster, which has stopped. Start it with: {command}"
+        )
     output.print_result(describe_result(result), text, as_json)
     raise typer.Exit(EXIT_CODES[result.status.verdict.verdict])
 
@@ -81,6 +101,8 @@ def run_with_progress(
     seed: int | None = None,
     strategy: str | None = None,
     engine: str = DEFAULT_ENGINE,
+    *,
+    shows_details: bool = False,
 ) -> CampaignResult:
     """Run the campaign file at `path` on a local cluster, with progress on stderr."""
     spec, builds = load_spec(path, duration, scenario_count, seed, strategy)
@@ -88,15 +110,29 @@ def run_with_progress(
         raise InputError(f"{path} sets neither duration nor scenarios; give --duration or --scenarios")
     job_count = job_count or get_core_count()
     output.print_progress(f"{spec.get_id()}: {', '.join(builds)} on {job_count} executors")
-    display = show_progress_bar() if sys.stderr.isatty() else nullcontext(ProgressPrinter().print_status)
-    with display as report_progress:
-        return run_campaign(spec, builds, directory, job_count, report_progress, engine)
+    printer = ProgressPrinter(shows_details=shows_details)
+    with show_progress_bar() if sys.stderr.isatty() else nullcontext(printer.print_status) as report_progress:
+        result = run_campaign(spec, builds, directory, job_count, report_progress, engine)
+    verdict = add_cluster_option(result.status.verdict, directory)
+    return result._replace(status=structs.replace(result.status, verdict=verdict))
+
+
+def redact_result(result: CampaignResult) -> CampaignResult:
+    """Return `result` without any description of a bug."""
+    return result._replace(
+        status=redact_status(result.status),
+        findings=list(map(redact_finding, result.findings)),
+        reports=list(map(redact_report, result.reports)),
+    )
 
 
 class ProgressPrinter:
     """Prints a campaign's progress on stderr, and repeats an unchanged line only rarely."""
 
-    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self, get_time: Callable[[], float] = time.monotonic, *, shows_details: bool = False
+    ) -> None:
+        self._shows_details = shows_details
         self._get_time = get_time
         self._printed_at = get_time()
         self._startup_note_at = self._printed_at + STARTUP_NOTE_DELAY_S
@@ -106,7 +142,8 @@ class ProgressPrinter:
     def print_status(self, status: CampaignStatus, new_findings: list[Finding]) -> None:
         """Print each of `new_findings`, and `status` if a line is due."""
         for finding in new_findings:
-            output.print_progress(f"saved {finding.id}: {finding.summary}")
+            text = finding.summary if self._shows_details else ", ".join(finding.clients) or "every build"
+            output.print_progress(f"saved {finding.id}: {text}")
         now, line = self._get_time(), format_progress(status)
         if status.elapsed_s != self._elapsed_s:
             self._elapsed_s, self._advanced_at = status.elapsed_s, now

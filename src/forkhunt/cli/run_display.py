@@ -7,6 +7,7 @@ from datetime import timedelta
 from os import terminal_size
 from typing import Final
 
+from msgspec import structs
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TaskProgressColumn, TextColumn
 from rich.table import Column
@@ -75,14 +76,18 @@ def format_summary(result: CampaignResult, size: terminal_size) -> str:
     fixed_count = sum(finding.status == "fixed" for finding in result.findings)
     head = [*format_totals(result), ""]
     tail = [f"Not listed: {other_count:,} ({fixed_count:,} fixed); --json has all."] * bool(other_count)
+    # The first command is printed whole, as the last line.
+    reasons = [structs.replace(reason, command=None) for reason in verdict.reasons]
+    verdict_text = format_verdict(structs.replace(verdict, reasons=reasons), lists_items=False)
     tail += [
         "",
-        *_limit_lines(
-            f"verdict: {format_verdict(verdict, lists_items=False)}".split("\n"), _MAX_VERDICT_LINES
-        ),
+        *_limit_lines(f"verdict: {verdict_text}".split("\n"), _MAX_VERDICT_LINES),
     ]
     # A command that was cut off would not run, so it is the only line that can wrap.
     command = [escape_line(f"Next: forkhunt explain {result.bundles[key]}") for key, _ in items[:1]]
+    command = (
+        command or [escape_line(f"Next: {item.command}") for item in verdict.reasons if item.command][:1]
+    )
     # One line is for the shell's prompt.
     free_count = (
         size.lines - 1 - len(head) - len(tail) - sum(1 + len(line) // size.columns for line in command)

@@ -24,7 +24,8 @@ Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 RequestId = Annotated[str, Meta(pattern=r"^[0-9A-Za-z-]{1,64}\Z")]
 Justification = Annotated[str, Meta(pattern=r"\S", max_length=2000)]
 VerdictName = Literal["clean", "blocked", "incomplete", "unavailable"]
-FindingStatus = Literal["reproduces", "unconfirmed", "pending", "inconclusive", "fixed"]
+FindingStatus = Literal["reproduces", "unconfirmed", "pending", "inconclusive", "closed", "fixed"]
+DecisionAction = Literal["merge", "split", "waive", "close", "blame"]
 
 EXIT_CODES: Final[dict[VerdictName, int]] = {"clean": 0, "blocked": 1, "incomplete": 3, "unavailable": 4}
 
@@ -32,6 +33,11 @@ EXIT_CODES: Final[dict[VerdictName, int]] = {"clean": 0, "blocked": 1, "incomple
 def compute_id(prefix: str, *parts: object) -> str:
     """Return an identifier that depends only on `parts`."""
     return f"{prefix}-{hashlib.sha256(msgspec.json.encode(parts, order='sorted')).hexdigest()[:16]}"
+
+
+def is_report_id(item_id: str) -> bool:
+    """Test whether `item_id` is that of a report, and not of a finding."""
+    return item_id.startswith("report-")
 
 
 def format_report_title(kind: str, client: str | None) -> str:
@@ -103,27 +109,40 @@ class CampaignSpec(Record):
 
 
 class Reason(Struct):
-    """One reason why the verdict is not `clean`. An admin can waive it if it has a `subject`."""
+    """One reason why the verdict is not `clean`. An admin can waive it if it has a `subject`.
+
+    If `message` can describe a bug, `summary` has only its ids, clients and counts. `item` is the finding or
+    report that it concerns, `clients` are the suspects, and `command` is an admin's next step.
+    """
 
     code: str
     message: str
     subject: str | None = None
+    summary: str | None = None
+    item: str | None = None
+    clients: tuple[str, ...] = ()
+    command: str | None = None
 
 
-class Decision(Struct, frozen=True):
-    """An audited merge, split or waiver.
+class Decision(Struct, frozen=True, omit_defaults=True):
+    """An audited merge, split, waiver, closure or blame.
 
-    `subject` is the merged finding, the revoked merge or the waived reason. `target` is the finding
-    merged into, or the digest key to which a waiver applies.
+    `subject` is the merged finding, the revoked merge, the waived reason, or the closed or blamed item.
+    `target` is the finding merged into, the digest key of a waiver or closure, or the name of the culprit.
     """
 
     id: str
-    action: Literal["merge", "split", "waive"]
+    action: DecisionAction
     subject: str
     target: str | None
     reason: str
     actor: str
     created_at: float
+    # Of a closure: the clients at fault, and the `FixResult.keys` that it accepts.
+    clients: tuple[str, ...] = ()
+    keys: tuple[str, ...] = ()
+    # Of a blame: it exceeds that of every blame of `subject` that its writer knew.
+    sequence_number: int = 0
 
 
 class CoverageSummary(Struct):
@@ -182,6 +201,13 @@ class Verdict(Struct):
     state_counts: dict[str, int] = {}
     # `waivers` has the latest of these.
     waiver_count: int = 0
+    # The latest of the `closure_count` closures on which the verdict relies.
+    closures: list[Decision] = []
+    closure_count: int = 0
+    # The first reports that forbid `clean`, also if the verdict is `blocked`.
+    blocking_reports: list[str] = []
+    # By each id in `findings` and `blocking_reports`: its suspected clients.
+    owners: dict[str, tuple[str, ...]] = {}
 
 
 class CampaignStatus(Struct):
@@ -238,6 +264,8 @@ class Finding(Struct):
     campaign_hit_count: int | None = None
     # Why `status` is `inconclusive`. A `blocked` verdict does not list these.
     inconclusive_reasons: tuple[str, ...] = ()
+    # At least one of `clients` is at fault, but the evidence does not tell which.
+    is_tie: bool = False
 
 
 class FindingPage(Struct):
@@ -308,10 +336,22 @@ class ReportSummary(Struct):
         return self.is_blocking and not self.is_waived
 
 
+class EarlierReport(Struct):
+    """A blocking report of other builds, and the `status` of its fix on the builds of a campaign."""
+
+    id: str
+    kind: ReportKind
+    clients: tuple[str, ...]
+    message: str
+    status: FindingStatus
+    inconclusive_reasons: tuple[str, ...] = ()
+
+
 class ReportList(Struct):
-    """The reports on a campaign's builds."""
+    """The `reports` on a campaign's builds, and those of other builds whose fix it tests."""
 
     reports: list[ReportSummary]
+    earlier_reports: list[EarlierReport] = []
 
 
 class ReportDetail(Struct):
@@ -331,12 +371,12 @@ class SubmitRequest(Record):
 class DecisionRequest(Record):
     """The caller chooses a unique `id`, which makes a retry harmless.
 
-    `target` is the finding to merge into, or the campaign whose verdict has the reason to waive.
+    `target` is the finding to merge into, the campaign of a waiver or closure, or the name of the culprit.
     `created_at` defaults to the coordinator's time. With it, two coordinators record equal decisions.
     """
 
     id: RequestId
-    action: Literal["merge", "split", "waive"]
+    action: DecisionAction
     subject: str
     reason: Justification
     target: str | None = None

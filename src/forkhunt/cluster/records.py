@@ -21,6 +21,7 @@ from forkhunt.model.code_path import CodePath
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportForm, ReportKind
+from forkhunt.model.fixes import FixResult
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import CorpusEntry, Statistics
@@ -29,7 +30,7 @@ RECORD_VERSION: Final = 1
 # Rises whenever a recheck, a rerun or the run of a submitted scenario can find more than it did. Those of an
 # earlier `check_version` then run again, as do the reports that did not block
 # (coordinator/state/migrations.py).
-CHECK_VERSION: Final = 4
+CHECK_VERSION: Final = 5
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
@@ -51,6 +52,26 @@ class Occurrence(Record):
     finder: str
     # The tasks among which its replays are divided.
     confirmation_count: int = 2
+
+
+class FixCheck(Record):
+    """The `result` of a recheck of the forms of `item` from the build set `origin`.
+
+    `culprit` is as in `FixTarget`. The test required no evidence for `assumed_keys`.
+    """
+
+    item: str
+    origin: str
+    result: FixResult
+    culprit: str | None = None
+    assumed_keys: tuple[str, ...] = ()
+
+    @property
+    def required_keys(self) -> frozenset[str]:
+        """The keys that a closure or another fix must accept. An inconclusive check has at least one."""
+        if self.result.status == "inconclusive":
+            return frozenset(self.result.keys or [self.origin])
+        return frozenset(self.assumed_keys if self.result.status == "fixed" else ())
 
 
 class BaseRecord(Record, tag=True):
@@ -124,11 +145,11 @@ class TaskCompleted(BaseRecord):
     """Follows, in the same stream, the records of everything that the task found.
 
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
-    `rechecked` are the reproductions that a recheck ran. `inconclusive_reasons` is None unless the task
-    verified a fix. A rerun ran its chunk from `rerun_start` up to `rerun_end`.
+    `rechecked` are the payloads that a recheck ran, and `check` is its result.
+    A rerun ran its chunk from `rerun_start` up to `rerun_end`.
     `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
     `untested_counts` has, by symptom, the occurrences of reports that were neither tested nor stored.
-    Only earlier releases wrote a `dropped_hit_count`.
+    Only earlier releases wrote a `dropped_hit_count` or `inconclusive_reasons`.
     """
 
     build_set: str
@@ -147,6 +168,7 @@ class TaskCompleted(BaseRecord):
     rerun_start: int | None = None
     untested_counts: dict[str, int] = {}
     check_version: int = 0
+    check: FixCheck | None = None
 
 
 class TaskFailed(BaseRecord):
@@ -236,6 +258,13 @@ class CauseAdded(BaseRecord, tag="TriggerLearned"):
     cause: Cause
 
 
+class RegressionAdded(BaseRecord):
+    """The `scenario` of an item of other builds, in the names of `build_set`, whose units search near it."""
+
+    build_set: str
+    scenario: bytes
+
+
 class CandidateUnreproduced(BaseRecord):
     """The analysis `task` could not repeat its divergence."""
 
@@ -303,7 +332,7 @@ class ReportMinimized(BaseRecord):
 
 
 class DecisionMade(BaseRecord):
-    """A merge, split or waiver."""
+    """A merge, split, waiver, closure or blame."""
 
     decision: Decision
 
@@ -338,6 +367,7 @@ LogRecord = (
     | HitsKept
     | HitsOmitted
     | ReportMinimized
+    | RegressionAdded
 )
 
 

@@ -19,9 +19,9 @@ from forkhunt.model.work import (
     Confirmation,
     ExploreResult,
     Observations,
-    RecheckResult,
     SearchOptions,
     Statistics,
+    VerifyResult,
 )
 
 # A worker and its coordinator must agree on it. It is read at once, because an upgrade replaces the files.
@@ -46,12 +46,10 @@ BatchKind = Literal[
     "reproduction",
     "submitted",
     "report",
-    "minimized_report",
     "outdated_report",
     "derived_hits",
 ]
 HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction", "outdated_report", "derived_hits")
-REPORT_KINDS: Final[tuple[BatchKind, ...]] = ("report", "minimized_report")
 
 
 class FeedSnapshot(Record):
@@ -62,11 +60,12 @@ class FeedSnapshot(Record):
 
 
 class KnownCause(Record):
-    """An item of a build set's feed. With neither `cause` nor `report`, it retracts that `occurrence`."""
+    """An item of a build set's feed. With no other field, it retracts that `occurrence`."""
 
     occurrence: str
     cause: Cause | None = None
     report: KnownReport | None = None
+    regression: bytes | None = None
 
 
 class BaseTask(Record, tag_field="kind", kw_only=True):
@@ -137,13 +136,20 @@ class ConfirmTask(BaseTask, tag="confirm", kw_only=True):
 
 
 class RecheckTask(BaseTask, tag="recheck", kw_only=True):
-    """Runs a finding's `reproductions`, which were saved on the build set `origin`, and searches nearby."""
+    """Tests the fix of a finding or a report, the `item`, that was saved on the build set `origin`.
+
+    The payloads at `reproductions` are those of a finding with `cause`, or else one report. Of those, `forms`
+    need evidence. `culprit` is as in `FixTarget`. The scheduler adds the current `accepted_keys`.
+    """
 
     origin: str
-    finding: str
-    cause: Cause
+    item: str
+    cause: Cause | None
     reproductions: tuple[Position, ...]
+    forms: tuple[Position, ...]
     event_budget: int
+    culprit: str | None = None
+    accepted_keys: tuple[str, ...] = ()
 
 
 class AuditTask(BaseTask, tag="audit", kw_only=True):
@@ -166,7 +172,8 @@ class RerunTask(BaseTask, tag="rerun", kw_only=True):
     chunk: int
     start: int
     batches: tuple[Position, ...]
-    event_budget: int
+    # Unused. The tasks that earlier releases stored have this key.
+    event_budget: int = 0
     needs_split: bool = False
 
 
@@ -344,7 +351,7 @@ class Confirmed(Completed):
 class Rechecked(Completed):
     """The outcome of a `RecheckTask`."""
 
-    result: RecheckResult
+    result: VerifyResult
 
 
 class Audited(Completed):
@@ -436,12 +443,8 @@ def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
             return msgspec.msgpack.decode(payload, type=list[bytes])
         case "reproduction":
             return [msgspec.msgpack.decode(payload, type=Reproduction).scenario]
-        case "outdated_report":
+        case "report" | "outdated_report":
             return [decode_stored(payload, Report).scenario]
-        case "report" | "minimized_report":
-            report = decode_stored(payload, Report)
-            original = report.scenario if kind == "report" else None
-            return [scenario for scenario in (original, report.minimized_scenario) if scenario]
 
 
 def get_inputs(task: Task) -> Sequence[Position]:

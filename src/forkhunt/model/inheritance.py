@@ -7,9 +7,6 @@ from forkhunt.model.finding import ReportKind
 
 # These name a build because it differs from the others, which can be the ones that are wrong.
 _COMPARATIVE_KINDS: Final = ("stall", "lag", "deviation", "value_difference")
-# Why no test of a fix is possible, on any builds. The gate recognizes these stored texts.
-UNREPRODUCED_FINDING: Final = "on this version of forkhunt, the old builds do not diverge either"
-UNREPRODUCED_REPORT: Final = "on this version of forkhunt, the old builds do not show it either"
 
 
 def is_report_inherited(

@@ -105,6 +105,10 @@ class ClusterClient:
         """Return the reports on the builds of a campaign."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}/reports", api.ReportList).reports
 
+    def list_earlier_reports(self, campaign: str) -> list[api.EarlierReport]:
+        """Return the reports of other builds whose fix a campaign tests."""
+        return self._get(f"/v1/campaigns/{_quote(campaign)}/reports", api.ReportList).earlier_reports
+
     def get_coverage(self, campaign: str) -> api.CampaignCoverage:
         """Return the code that a campaign has executed."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}/coverage", api.CampaignCoverage)
@@ -140,7 +144,7 @@ class ClusterClient:
         return self._post(f"/v1/campaigns/{_quote(campaign)}/scenarios", request, api.CampaignStatus)
 
     def make_decision(self, request: api.DecisionRequest) -> api.Decision:
-        """Record a merge, split or waiver."""
+        """Record a merge, split, waiver, closure or blame."""
         if request.created_at is None:
             request = msgspec.structs.replace(request, created_at=time.time())
         return self._post("/v1/decisions", request, api.Decision)

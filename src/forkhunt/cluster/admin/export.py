@@ -7,7 +7,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from forkhunt.cluster.admin.client import ClusterClient
-from forkhunt.cluster.api import BuildSet
+from forkhunt.cluster.api import BuildSet, is_report_id
 from forkhunt.files.bundle import Bundle, write_bundle
 from forkhunt.files.recordings import write_part
 from forkhunt.model.build import Build
@@ -25,7 +25,7 @@ class Exporter:
         self, item_id: str, path: Path, campaign: str | None = None, occurrence: str | None = None
     ) -> None:
         """Write the finding or report `item_id` to `path`. The other arguments select a finding's forms."""
-        if item_id.startswith("report-"):
+        if is_report_id(item_id):
             detail = self._client.get_report(item_id)
             bundle = self._create_bundle(detail.build_set, report=detail.report)
         else:

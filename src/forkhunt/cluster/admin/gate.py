@@ -30,13 +30,18 @@ def query_verdict(
     junit_path: Path | None,
     markdown_path: Path | None,
     report_progress: Callable[[str], None],
+    *,
+    writes_details: bool = False,
 ) -> Verdict:
-    """Return the verdict of `campaign`, an id or a file, after waiting up to `timeout_s` for a final one."""
+    """Return the verdict of `campaign`, an id or a file, after waiting up to `timeout_s` for a final one.
+
+    CI systems publish the report files, so those describe bugs only with `writes_details`.
+    """
     has_reports = junit_path or markdown_path
     query = _create_query(client, campaign, needs_status=bool(timeout_s or has_reports))
     reply = _wait_for_reply(query, timeout_s, report_progress) if timeout_s else _send_query(query)
     if has_reports:
-        _write_reports(client, reply, junit_path, markdown_path)
+        _write_reports(client, reply, junit_path, markdown_path, writes_details)
     return _get_verdict(reply)
 
 
@@ -113,7 +118,11 @@ def _withhold_clean(reply: Reply) -> Reply:
 
 
 def _write_reports(
-    client: ClusterClient, reply: Reply, junit_path: Path | None, markdown_path: Path | None
+    client: ClusterClient,
+    reply: Reply,
+    junit_path: Path | None,
+    markdown_path: Path | None,
+    writes_details: bool,
 ) -> None:
     from forkhunt.cluster.admin.gate_reports import GateReport, format_junit, format_markdown
 
@@ -124,7 +133,9 @@ def _write_reports(
         with suppress(UnavailableError):
             if reply.verdict.verdict == "blocked":
                 report = report._replace(findings=client.list_reproducing_findings(reply.id))
-            report = report._replace(reports=client.list_reports(reply.id)[:MAX_LISTED_REPORTS])
+            reports = sorted(client.list_reports(reply.id), key=lambda item: not item.forbids_clean)
+            report = report._replace(reports=reports[:MAX_LISTED_REPORTS])
+    report = report if writes_details else report.redact_details()
     for path, format_report in ((junit_path, format_junit), (markdown_path, format_markdown)):
         if path:
             path.write_text(format_report(report), encoding="utf-8")

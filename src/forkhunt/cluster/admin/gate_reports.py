@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 from xml.etree import ElementTree
 
+from forkhunt.cluster.admin.redaction import redact_finding, redact_report, redact_verdict
 from forkhunt.cluster.admin.text import (
     format_coverage,
     format_finding,
@@ -17,6 +18,7 @@ from forkhunt.cluster.api import CampaignStatus, Finding, ReportSummary, Verdict
 from forkhunt.model.text import escape_text
 
 _BACKTICKS: Final = re.compile("`+")
+_REPORT_COLUMNS: Final = ("Report", "Kind", "Client", "Message")
 
 
 class GateReport(NamedTuple):
@@ -26,6 +28,14 @@ class GateReport(NamedTuple):
     status: CampaignStatus | None = None
     findings: Sequence[Finding] = ()
     reports: Sequence[ReportSummary] = ()
+
+    def redact_details(self) -> "GateReport":
+        """Return this report without any description of a bug."""
+        return self._replace(
+            verdict=redact_verdict(self.verdict),
+            findings=list(map(redact_finding, self.findings)),
+            reports=list(map(redact_report, self.reports)),
+        )
 
 
 def format_junit(report: GateReport) -> str:
@@ -54,6 +64,8 @@ def format_junit(report: GateReport) -> str:
         add_case(
             "waivers", escape_text(waiver.subject), "skipped", f"waived by {waiver.actor}", waiver.reason
         )
+    for closure in verdict.closures:
+        add_case("closures", closure.subject, "skipped", f"closed by {closure.actor}", closure.reason)
 
     root = ElementTree.Element("testsuites", name="forkhunt")
     root.append(suite)
@@ -72,7 +84,11 @@ def format_markdown(report: GateReport) -> str:
     blocks = [f"# Release gate: {verdict.verdict}"]
     if status:
         blocks.append(f"Campaign `{status.id}`, {format_progress(status)}.")
-    blocks += _format_table("Reasons", ["Reason"], ([format_reason(item)] for item in verdict.reasons))
+    blocks += _format_table(
+        "Reasons",
+        ["Reason", "Next step"],
+        ([format_reason(item), item.command or ""] for item in verdict.reasons),
+    )
     blocks += _format_table(
         f"Divergences ({len(report.findings):,} of {verdict.finding_count:,})",
         ["Finding", "Clients", "Summary", "Height", "Hits", "Minimized atoms"],
@@ -88,10 +104,14 @@ def format_markdown(report: GateReport) -> str:
             for item in report.findings
         ),
     )
+    blocking_reports = [item for item in report.reports if item.forbids_clean]
+    blocks += _format_table("Blocking reports", _REPORT_COLUMNS, map(_list_report_cells, blocking_reports))
+    other_reports = [item for item in report.reports if not item.forbids_clean]
+    other_count = sum(verdict.report_counts.values()) - len(blocking_reports)
     blocks += _format_table(
-        f"Other reports ({len(report.reports):,} of {sum(verdict.report_counts.values()):,})",
-        ["Report", "Kind", "Client", "Message"],
-        ([item.id, item.kind, item.client or "", item.message] for item in report.reports),
+        f"Other reports ({len(other_reports):,} of {other_count:,})",
+        _REPORT_COLUMNS,
+        map(_list_report_cells, other_reports),
     )
     blocks += _format_table(
         "Coverage",
@@ -107,11 +127,22 @@ def format_markdown(report: GateReport) -> str:
         ["Subject", "Admin", "Reason"],
         ([item.subject, item.actor, item.reason] for item in verdict.waivers),
     )
+    blocks += _format_table(
+        "Closures"
+        if verdict.closure_count <= len(verdict.closures)
+        else f"Latest of {verdict.closure_count:,} closures",
+        ["Item", "Clients", "Admin", "Reason"],
+        ([item.subject, ", ".join(item.clients), item.actor, item.reason] for item in verdict.closures),
+    )
     blocks += _format_table("Builds", ["Client", "SHA-256"], verdict.builds.items())
     if status:
         fired_counts = sorted(status.statistics.get_fault_counts().items(), key=lambda item: -item[1])
         blocks += _format_table("Faults that fired", ["Action", "Count"], fired_counts)
     return "\n\n".join(blocks) + "\n"
+
+
+def _list_report_cells(report: ReportSummary) -> list[str]:
+    return [report.id, report.kind, report.client or " or ".join(report.suspects), report.message]
 
 
 def _format_table(title: str, columns: Sequence[str], rows: Iterable[Sequence[str | int]]) -> list[str]:

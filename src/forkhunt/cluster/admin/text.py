@@ -1,8 +1,15 @@
 """Verdicts, campaigns and findings as text."""
 
+import shlex
+from pathlib import Path
+
+from msgspec import structs
+
 from forkhunt.cluster.api import (
     CampaignStatus,
     CoverageSummary,
+    Decision,
+    EarlierReport,
     Finding,
     Reason,
     ReportSummary,
@@ -16,6 +23,34 @@ def format_reason(reason: Reason) -> str:
     return reason.message + (f" [{reason.subject}]" if reason.subject else "")
 
 
+def add_cluster_option(verdict: Verdict, directory: Path) -> Verdict:
+    """Return `verdict` with commands that reach the cluster in `directory`."""
+    option = f" --cluster {shlex.quote(str(directory))}"
+    reasons = [
+        structs.replace(item, command=item.command and item.command + option) for item in verdict.reasons
+    ]
+    return structs.replace(verdict, reasons=reasons)
+
+
+def format_item(verdict: Verdict, item_id: str) -> str:
+    """Return the id of a finding or a blocking report of `verdict`, with its suspects."""
+    owners = verdict.owners.get(item_id)
+    return f"{item_id} ({', '.join(owners)})" if owners else item_id
+
+
+def format_closure(closure: Decision) -> str:
+    """Return one line on a closure."""
+    clients = f" ({', '.join(closure.clients)})" if closure.clients else ""
+    return f"closed by {closure.actor}: {closure.subject}{clients}: {closure.reason}"
+
+
+def format_earlier_report(report: EarlierReport) -> str:
+    """Return a line on a report of other builds, and one for each reason why its fix is inconclusive."""
+    title = format_report_title(report.kind, " or ".join(report.clients))
+    summary = report.message.partition("\n")[0]
+    return "\n  ".join([f"{report.id} ({title}, {report.status}): {summary}", *report.inconclusive_reasons])
+
+
 def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
     """Return the description and the count of each kind of run that the verdict does not cover."""
     counts = {
@@ -27,7 +62,7 @@ def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
 
 def format_report(report: ReportSummary) -> str:
     """Return one line on a report."""
-    title = format_report_title(report.kind, report.client)
+    title = format_report_title(report.kind, report.client or " or ".join(report.suspects))
     notes = [title, *["waived" if report.is_waived else "blocking"] * report.is_blocking]
     notes += [f"same cause as {report.merged_into}"] if report.merged_into else []
     notes += [f"in {location.function}" for location in report.locations[:1] if location.confidence == "high"]
@@ -54,12 +89,16 @@ def format_coverage(summary: CoverageSummary) -> str:
 def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
     """Return the verdict's name on the first line, and what lies behind it on the others.
 
-    `lists_items` adds the ids of the findings and the counts of the reports.
+    `lists_items` adds the ids and owners of the findings and blocking reports, and the counts of all reports.
     """
     lines: list[str] = [verdict.verdict]
-    lines += [f"  {format_reason(reason)}" for reason in verdict.reasons]
+    for reason in verdict.reasons:
+        lines += [f"  {format_reason(reason)}", *[f"    next: {reason.command}"] * bool(reason.command)]
     if lists_items:
-        lines += [f"  {finding}" for finding in verdict.findings]
+        lines += [f"  {format_item(verdict, finding)}" for finding in verdict.findings]
+        # In an `incomplete` verdict, each of these is a reason.
+        if verdict.verdict == "blocked":
+            lines += [f"  {format_item(verdict, report)}" for report in verdict.blocking_reports]
         lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
     lines += [
@@ -74,6 +113,9 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
         lines.append(
             f"  earlier waivers that are not listed: {verdict.waiver_count - len(verdict.waivers):,}"
         )
+    lines += [f"  {format_closure(closure)}" for closure in verdict.closures]
+    if count := verdict.closure_count - len(verdict.closures):
+        lines.append(f"  earlier closures that are not listed: {count:,}")
     return "\n".join(lines)
 
 
@@ -95,7 +137,7 @@ def format_progress(status: CampaignStatus) -> str:
 def format_finding(finding: Finding) -> str:
     """Return two lines on a finding."""
     details = [
-        f"clients {', '.join(finding.clients) or 'unknown'}",
+        f"clients {(' or ' if finding.is_tie else ', ').join(finding.clients) or 'unknown'}",
         f"height {finding.height}",
         f"{finding.hit_count:,} hits",
         f"{finding.atom_count} atoms, minimized to {finding.minimized_atom_count}",

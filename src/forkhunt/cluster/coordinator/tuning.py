@@ -141,8 +141,6 @@ LATE_REPRODUCTION_EVENT_BUDGET: Final = 750_000
 SORTED_RECHECK_COUNT: Final = 64
 # Half a base budget, for the search around the minimized form of one blocking report of each cause.
 REPORT_EVENT_BUDGET: Final = 1_500_000
-# For other seeds of the original scenario of each report.
-ORIGINAL_REPORT_EVENT_BUDGET: Final = 100_000
 # Reruns leave half of a fleet to the search, but get at least this many executors.
 MIN_URGENT_RERUN_COUNT: Final = 2
 # Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.

@@ -286,7 +286,7 @@ class Agent:
             return await self._split_rerun(task, job.payloads), regeneration_seconds
         with self._usage.track_wait("feed"):
             corpus = await self._link.fetch_feed(task.corpus, held) if isinstance(task, ExploreTask) else None
-        needs_known = not isinstance(task, tasks.ConfirmTask | tasks.RecheckTask | tasks.AuditTask)
+        needs_known = not isinstance(task, tasks.ConfirmTask | tasks.AuditTask)
         with self._usage.track_wait("feed"):
             known = await self._link.fetch_feed(assignment.known, held) if needs_known else None
         outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)

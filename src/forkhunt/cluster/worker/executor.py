@@ -28,6 +28,7 @@ from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
+from forkhunt.model.fixes import FixTarget
 from forkhunt.model.work import (
     COVERAGE_SHARE,
     AuditSample,
@@ -35,8 +36,8 @@ from forkhunt.model.work import (
     Engine,
     ExploreRequest,
     Observations,
-    RecheckRequest,
     RerunRequest,
+    VerifyRequest,
 )
 
 T = TypeVar("T")
@@ -112,6 +113,20 @@ def _get_causes(items: tuple[tasks.KnownCause, ...]) -> tuple[Cause, ...]:
     )
 
 
+def _create_fix_target(task: tasks.RecheckTask, payloads: list[bytes]) -> FixTarget:
+    if task.cause is None:
+        return FixTarget(report=decode_stored(payloads[0], Report), culprit=task.culprit)
+    decoded = zip(task.reproductions, (decode_stored(data, Reproduction) for data in payloads), strict=True)
+    # The smallest come first, so that a reproduction is likely to be small.
+    ordered = sorted(decoded, key=lambda pair: pair[1].atom_count)
+    return FixTarget(
+        task.cause,
+        minimized=tuple(item for position, item in ordered if position in task.forms),
+        originals=tuple(item for position, item in ordered if position not in task.forms),
+        culprit=task.culprit,
+    )
+
+
 def _call_engine(
     engine: Engine, job: Job, corpus: tuple[CorpusEntry, ...], known_items: tuple[tasks.KnownCause, ...]
 ) -> tasks.Outcome:
@@ -134,6 +149,7 @@ def _call_engine(
                 is_first=task.first_part + job.part == 0,
                 known=known,
                 known_reports=known_reports,
+                regressions=tuple(dict.fromkeys(item.regression for item in known_items if item.regression)),
             )
             result = engine.explore(request)
             return tasks.Explored(result, stage_cpu_seconds=engine.stage_cpu_seconds)
@@ -148,21 +164,21 @@ def _call_engine(
             forms = decode_payloads(Reproduction)
             return tasks.Confirmed(tuple(engine.confirm(form, task.replay_count) for form in forms))
         case tasks.RecheckTask():
-            # The smallest come first, so that a reproduction is likely to be small.
-            forms = sorted(decode_payloads(Reproduction), key=lambda form: form.atom_count)
-            recheck = RecheckRequest(task.cause, tuple(forms), derive_seed(task.id), task.event_budget)
-            return tasks.Rechecked(engine.recheck(recheck, dict(sorted(job.old_builds.items()))))
+            target = _create_fix_target(task, job.payloads)
+            verify = VerifyRequest(
+                target, derive_seed(task.id), task.event_budget, task.accepted_keys, known, known_reports
+            )
+            return tasks.Rechecked(engine.verify(verify, dict(sorted(job.old_builds.items()))))
         case tasks.RerunTask():
             scenarios = (item for data in job.payloads for item in tasks.decode_batch(task.batch_kind, data))
             rerun = RerunRequest(
                 scenarios=tuple(dict.fromkeys(scenarios)),
                 digests=job.old_digests,
                 seed=derive_seed(task.id),
-                event_budget=task.event_budget,
+                event_budget=int(task.batch_kind == "report"),
                 has_shadows=task.batch_kind not in tasks.HIT_KINDS,
                 known=known,
                 known_reports=known_reports,
-                reports=tuple(decode_payloads(Report) if task.batch_kind in tasks.REPORT_KINDS else ()),
                 old_builds=job.old_builds,
             )
             return tasks.Explored(engine.rerun(rerun))

@@ -138,9 +138,16 @@ def _detach_evidence(outcome: Outcome) -> tuple[Outcome, Observations, tuple[Hit
             outcome = structs.replace(outcome, result=result, hit_batches=(), unsampled_counts=dict(counts))
         case Rechecked(result=recheck):
             # The first candidate stays, since the finding is `inconclusive` until its analysis.
-            evidence += Observations(recheck.candidates[1:], reports=recheck.reports)
-            recheck = structs.replace(recheck, candidates=recheck.candidates[:1], reports=())
-            outcome = structs.replace(outcome, result=recheck)
+            result = recheck.result
+            evidence += Observations(result.candidates[1:], reports=result.reports)
+            batches += tasks.create_hit_batches(_list_duplicate_hits(result.duplicates))
+            duplicates = tuple(
+                structs.replace(item, tied_scenarios=(), ambiguous_scenarios=()) for item in result.duplicates
+            )
+            result = structs.replace(
+                result, candidates=result.candidates[:1], duplicates=duplicates, reports=()
+            )
+            outcome = structs.replace(outcome, result=structs.replace(recheck, result=result))
         case Analyzed(analysis=analysis):
             evidence += Observations(analysis.candidates)
             outcome = structs.replace(outcome, analysis=structs.replace(analysis, candidates=()))

@@ -103,15 +103,12 @@ class ReportFilter:
         ):
             return True
         occurrence = Occurrence(simulator, report, scenario)
-        if similar and (form := occurrence.find_explanation(similar, self.list_forms(), failure_message)):
-            # Most occurrences of a known bug run further code. As reports, they would displace other bugs.
-            if scenario != self.reported_scenario:
-                is_covered = occurrence.find_covering_form(form, similar) is not None
-                if not is_covered:
-                    self.count_untested(identity)
-                # Two bugs can fail after the same code. Only a release that fixes one tells them apart.
-                if not is_covered or identity.kind == "client_failure":
-                    self.omitted_scenarios.append(scenario)
+        if similar and occurrence.find_explanation(similar, self.list_forms(), failure_message):
+            # Two bugs can fail after the same code, so a waiver covers only its own scenario. As reports,
+            # these occurrences would displace other bugs.
+            if identity.kind == "client_failure" and scenario != self.reported_scenario:
+                self.count_untested(identity)
+                self.omitted_scenarios.append(scenario)
             return True
         if (index := self._open_indexes.get((identity, frames))) is not None:
             max_size = tuning.MAX_UNEXPLAINED_SIZE if similar else tuning.MAX_DEFERRED_SIZE

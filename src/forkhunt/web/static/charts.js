@@ -23,7 +23,7 @@ function getAxisMaximum(value) {
 /** `points` are [seconds, value] pairs in order of time. */
 function createChart(title, headline, points, duration) {
   const heading = createElement("div.chart-heading", createElement("h2", title), createElement("b", headline));
-  if (points.length < 2) return createElement("figure", heading, createElement("p.empty", "Too few units have finished."));
+  if (!points.length) return createElement("figure", heading, createElement("p.empty", "Too few units have finished."));
   const maximum = getAxisMaximum(Math.max(...points.map(([, value]) => value)));
   const getX = (time) => PLOT.left + ((PLOT.right - PLOT.left) * time) / duration;
   const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maximum;
@@ -50,10 +50,12 @@ function createChart(title, headline, points, duration) {
   return createElement("figure", heading, svg);
 }
 
-export function renderTimeline({ bucket_width_s: width, buckets, feature_count: featureCount }) {
+export function renderTimeline({ bucket_width_s: width, buckets, feature_count: featureCount }, isSettled) {
   const duration = buckets.length * width;
   // The last bucket is partial, and those before it can wait for their units. Either would look like a decline.
-  const finished = buckets.slice(0, buckets.slice(0, -1).findLastIndex((bucket) => bucket.open_unit_count === 0) + 1);
+  const complete = buckets.slice(0, buckets.slice(0, -1).findLastIndex((bucket) => bucket.open_unit_count === 0) + 1);
+  // A short campaign has no other buckets.
+  const finished = isSettled && complete.length < 2 ? buckets : complete;
   const createRateChart = (title, key) => {
     const points = finished.map((bucket, index) => [(index + 0.5) * width, bucket[key] / width]);
     return createChart(title, points.length ? formatCompact(points.at(-1)[1]) : "", points, duration);

@@ -46,7 +46,7 @@ function createFindingRow(finding, merged = []) {
   const mergedRows = merged.map((other) => createElement("div", createBadge(other.status), " ", createLink({ item: other.id }, other.summary)));
   return [
     createBadge(finding.status),
-    finding.clients.join(", ") || UNATTRIBUTED,
+    finding.clients.join(finding.is_tie ? " or " : ", ") || UNATTRIBUTED,
     createElement(
       "div.message",
       ...createFindingLink(finding),
@@ -90,18 +90,19 @@ function createMoreLink(count, noun, changes, scrollTarget) {
   return count > 0 ? createElement("small", link) : "";
 }
 
-function createIdleBadge(counts, campaign) {
-  const openCount = (counts.unconfirmed ?? 0) + (counts.pending ?? 0) + (counts.inconclusive ?? 0);
+function createIdleBadge(counts, unverifiedReports, campaign) {
+  const openCount = (counts.unconfirmed ?? 0) + (counts.pending ?? 0) + (counts.inconclusive ?? 0) + unverifiedReports.length;
   if (openCount) return createBadge("pending", `${formatCount(openCount)} not yet verified`);
   if (!campaign.statistics.scenario_count) return createBadge("", "not tested yet");
   return createBadge("", campaign.is_settled ? "nothing to fix" : "nothing found so far");
 }
 
-function createOwnerCard(client, counts, findings, reports, campaign) {
+function createOwnerCard(client, counts, findings, reports, unverifiedReports, campaign) {
   const findingCount = counts.reproduces ?? 0;
   const shownReports = reports.slice(0, Math.max(1, MAX_BLOCKERS_PER_CLIENT - findings.length));
-  // A report with several suspects can be another client's bug.
-  const sharedCount = reports.filter((report) => listSuspects(report)?.length > 1).length;
+  const inconclusiveItems = campaign.verdict.reasons.filter(({ code, item, clients }) => code === "inconclusive" && item && clients.includes(client));
+  // An item with several suspects can be another client's bug.
+  const sharedCount = reports.filter((report) => listSuspects(report)?.length > 1).length + findings.filter((finding) => finding.is_tie).length;
   const ownCount = findingCount + reports.length - sharedCount;
   const badges = [
     ...(ownCount ? [createBadge("reproduces", `${formatCount(ownCount)} to fix`)] : []),
@@ -110,23 +111,25 @@ function createOwnerCard(client, counts, findings, reports, campaign) {
   const formatLabel = (report) => (listSuspects(report)?.length > 1 ? ` in ${listSuspects(report).join(" or ")}: ` : " ");
   return createElement(
     "div.owner",
-    createElement("h3", client, ...(badges.length ? badges : [createIdleBadge(counts, campaign)])),
+    createElement("h3", client, ...(badges.length ? badges : [createIdleBadge(counts, unverifiedReports, campaign)])),
     ...findings.map((finding) => createElement("div.message", ...createFindingLink(finding))),
     ...shownReports.map((report) => createElement("div.message.clamped", createBadge(report.kind), formatLabel(report), createReportLink(report))),
+    ...inconclusiveItems.slice(0, MAX_BLOCKERS_PER_CLIENT).map(({ item }) => createElement("div.message", createBadge("inconclusive"), " ", createLink({ item }, item))),
     createMoreLink(findingCount - findings.length, "finding", { client, status: "reproduces", page: 1 }, "findings"),
-    createMoreLink(reports.length - shownReports.length, "report", {}, "reports"),
+    createMoreLink(reports.length - shownReports.length, "report", { client, page: 1 }, "reports"),
   );
 }
 
 /** Show, for each client, one item for each cause that keeps the builds from `clean`. */
-export async function updateOwners(fetchPart, groups, reports, campaign) {
+export async function updateOwners(fetchPart, groups, { reports, earlier_reports: earlierReports }, campaign) {
   const blocking = selectRootReports(reports, campaign).filter((report) => getGateEffect(report) === "blocking");
   const listOwners = (report) => (groups.reader_client ? [groups.reader_client] : (listSuspects(report) ?? [UNATTRIBUTED]));
   const counts = new Map(Object.entries(groups.counts));
   const cards = [...new Set([...listClients(groups, campaign), ...blocking.flatMap(listOwners)])].map(async (client) => {
     const query = formatQuery({ client, status: "reproduces", limit: MAX_BLOCKERS_PER_CLIENT });
     const { findings } = counts.get(client)?.reproduces ? await fetchPart(query) : { findings: [] };
-    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => listOwners(report).includes(client)), campaign);
+    const unverified = earlierReports.filter(({ status, clients }) => ["pending", "inconclusive"].includes(status) && clients.includes(client));
+    return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => listOwners(report).includes(client)), unverified, campaign);
   });
   setChildren("owners", createElement("h2", "Who has to fix what"), createElement("div.owners", ...(await Promise.all(cards))));
 }

@@ -22,7 +22,7 @@ const dateFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "nu
 export const formatDate = (seconds) => dateFormat.format(1000 * seconds);
 
 export function formatLimit({ duration_s: duration, scenario_limit: scenarioLimit }) {
-  return duration ? formatDuration(duration) : scenarioLimit ? `${formatCount(scenarioLimit)} scenarios` : "no limit";
+  return duration ? formatDuration(duration) : scenarioLimit ? formatQuantity(scenarioLimit, "scenario") : "no limit";
 }
 
 export function formatCampaign({ verdict, spec, started_at: start }) {

@@ -71,7 +71,16 @@ function describeLocations(locations) {
 
 const createParentLink = (label, id) => (id ? createElement("p", label, createLink({ item: id }, id)) : "");
 
-function describeFinding({ finding, cause }) {
+/** The verdict lists the closures on which it relies. */
+function describeFix({ id, inconclusive_reasons: reasons }, verdict) {
+  const closures = verdict.closures.filter(({ subject }) => subject === id);
+  return [
+    ...reasons.map((reason) => createElement("p", `Not shown to be fixed: ${reason}`)),
+    ...closures.map(({ actor, reason }) => createElement("p", `Closed by ${actor}: ${reason}`)),
+  ];
+}
+
+function describeFinding({ finding, cause }, verdict) {
   const facts = [
     finding.id,
     `height ${formatCount(finding.height)}`,
@@ -82,18 +91,20 @@ function describeFinding({ finding, cause }) {
   return [
     createElement("h3", finding.status ? createBadge(finding.status) : "", finding.summary),
     createElement("p.muted", facts.join(" · ")),
-    ...finding.inconclusive_reasons.map((reason) => createElement("p", `Not shown to be fixed: ${reason}`)),
+    ...describeFix(finding, verdict),
     createParentLink("Merged into ", finding.merged_into),
     ...describeLocations(finding.locations),
   ];
 }
 
-function describeReport({ id, report }, summary) {
+/** `summary` is set for a report on the campaign's builds, and `earlier` for one whose fix it tests. */
+function describeReport({ id, report }, summary, earlier, verdict) {
   const [title, ...backtrace] = (report.minimized_message ?? report.message).split("\n");
-  const effect = summary ? getGateEffect(summary) : "does not concern this campaign's builds";
+  const effect = summary ? getGateEffect(summary) : earlier ? "found on other builds" : "does not concern this campaign's builds";
   return [
-    createElement("h3", createBadge(report.kind), title),
+    createElement("h3", earlier ? createBadge(earlier.status) : "", createBadge(report.kind), title),
     createElement("p.muted", `${id} · not a divergence · ${effect}`),
+    ...(earlier ? describeFix(earlier, verdict) : []),
     createParentLink("It has the cause of ", summary?.merged_into),
     backtrace.length ? createElement("pre", backtrace.join("\n")) : "",
     ...(summary?.locations.length ? describeLocations(summary.locations) : []),
@@ -111,23 +122,28 @@ export async function updateItem(requestedId, campaign, signal) {
     setChildren("item-summary", createElement("p.empty", `${requestedId} does not exist, or your certificate does not show it.`));
     return;
   }
-  const { reports } = await fetchJson(`campaigns/${campaign.id}/reports`, signal);
+  const { reports, earlier_reports: earlierReports } = await fetchJson(`campaigns/${campaign.id}/reports`, signal);
   // The outage that made an export fail is over.
   if (getElement("item").classList.contains("stale")) setChildren("download-status");
   // A command must hold the coordinator's id, and never text from a link.
   const { id } = detail.finding ?? detail;
   const replay = `forkhunt replay ${id}.bundle${!isReport || detail.report.minimized_scenario ? " --minimized" : ""}`;
+  const earlier = earlierReports.find((report) => report.id === id);
+  const summary = reports.find((report) => report.id === id);
+  const { status, is_tie: isTie } = detail.finding ?? earlier ?? {};
   const commands = {
     "Export": `forkhunt findings export ${id}${detail.occurrences?.length > 1 ? ` --campaign ${campaign.id}` : ""}`,
     "Replay": replay,
     "Test a fix": `${replay} --builds campaign.toml`,
+    ...(status === "inconclusive" ? { "Close (admin)": `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
+    ...(isTie || (earlier?.clients ?? summary?.suspects)?.length > 1 ? { "Name the culprit (admin)": `forkhunt findings blame ${id} BUILD --reason TEXT` } : {}),
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
   };
   const commandRows = Object.entries(commands).flatMap(([label, command]) => [createElement("dt", label), createElement("dd", createElement("code", command))]);
   const symptomRows = reports.filter((report) => report.merged_into === id).map(createReportRow);
   setChildren(
     "item-summary",
-    ...(isReport ? describeReport(detail, reports.find((report) => report.id === id)) : describeFinding(detail)),
+    ...(isReport ? describeReport(detail, summary, earlier, campaign.verdict) : describeFinding(detail, campaign.verdict)),
     ...(symptomRows.length ? [createElement("h2", "Reports with this cause"), ...symptomRows] : []),
     createElement("dl.commands", ...commandRows),
   );

@@ -18,6 +18,8 @@ const MAX_LISTED_CAMPAIGNS = 50;
 // Each refresh aborts the previous one, so a late reply cannot overwrite a newer one.
 let controller = new AbortController();
 let shownView = readView();
+// The position in the campaign's page, to which the way back from an item returns.
+let campaignScrollY = 0;
 
 const markStale = (id, isStale) => getElement(id).classList.toggle("stale", isStale);
 
@@ -84,9 +86,9 @@ async function updateCampaign(signal) {
   if (item) return updatePanel("item", signal, () => updateItem(item, campaign, signal));
   const fetchPart = (name) => fetchJson(`campaigns/${campaign.id}/${name}`, signal);
   const groups = fetchFindingPage(fetchPart);
-  const reports = fetchPart("reports").then((reply) => reply.reports);
+  const reports = fetchPart("reports");
   await Promise.all([
-    updatePanel("timeline", signal, async () => renderTimeline(await fetchPart("timeline"))),
+    updatePanel("timeline", signal, async () => renderTimeline(await fetchPart("timeline"), campaign.is_settled)),
     updatePanel("findings", signal, async () => renderFindings(await groups, campaign)),
     updatePanel("reports", signal, async () => renderReports(await reports, campaign)),
     updatePanel("owners", signal, async () => updateOwners(fetchPart, await groups, await reports, campaign)),
@@ -125,16 +127,20 @@ getElement("campaign").addEventListener("change", ({ target }) => pushView({ cam
 window.addEventListener("hashchange", () => {
   const view = readView();
   if (view.item !== shownView.item) clearItem();
+  if (view.item && !shownView.item) campaignScrollY = scrollY;
   if (view.item && view.item !== shownView.item) scrollTo(0, 0);
   if (view.campaign !== shownView.campaign) {
     withdrawVerdict("loading", "");
     for (const id of ["owners", "timeline", "reports", "finding-counts", "finding-list"]) setChildren(id);
   }
   showPanels(view.campaign === shownView.campaign && !getElement("builds").hidden);
+  if (shownView.item && !view.item && view.campaign === shownView.campaign) scrollTo(0, campaignScrollY);
   shownView = view;
   restartPolling();
 });
 document.addEventListener("click", ({ target }) => getElement(target.dataset?.scrollTarget)?.scrollIntoView());
+// The browser would restore a position while the page is still hidden.
+history.scrollRestoration = "manual";
 document.addEventListener("visibilitychange", restartPolling);
 bindFindingControls();
 restartPolling();

@@ -7,11 +7,18 @@ import { formatCompact, formatCount, formatDate, formatDuration, formatLimit, fo
 // A date is shown without its year, and JavaScript cannot represent every later one.
 const SECONDS_PER_YEAR = 365 * 86400;
 
+const CLOSE_REASONS = {
+  duration: "its duration is used up",
+  scenarios: "all scenarios have run",
+  stopped: "an admin stopped it",
+  failures: "its units failed",
+};
+
 // The number of live workers, or null if it is unknown.
 let workerCount = null;
 
 function createTimeLeft({ remaining_s: remaining, close_reason: closeReason, elapsed_s: elapsed, spec }) {
-  if (closeReason !== null) return createStatistic("Time left", "none", `closed: ${closeReason}`);
+  if (closeReason !== null) return createStatistic("Time left", "none", CLOSE_REASONS[closeReason]);
   if (remaining === null) return createStatistic("Time left", "unknown", spec.scenario_limit ? "until units have finished" : "it runs until it is stopped");
   // The duration advances only while workers complete work, and triage follows it.
   const end = remaining > SECONDS_PER_YEAR ? "over a year" : `until ${formatDate(Date.now() / 1000 + remaining)}`;
@@ -24,6 +31,7 @@ export function renderProgress(campaign) {
   const limit = progress === null ? formatLimit(spec) : `${Math.floor(100 * progress)}% of ${formatLimit(spec)}`;
   const tasks = Object.entries(campaign.task_counts).map(([kind, count]) => `${formatCount(count)} ${kind}`);
   const activity = workerCount === 0 && !campaign.is_settled ? "waiting for workers" : campaign.activity;
+  if (campaign.is_settled && tasks.length) tasks.push("none of which can change the verdict");
   setChildren(
     "progress",
     createElement("h2", createElement("span.activity", activity), createElement("span", `${limit} · `, createElement("code", campaign.id))),

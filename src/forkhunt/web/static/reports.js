@@ -2,7 +2,7 @@
 
 import { createBadge, createDisclosure, createElement, createTable, setChildren } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { createLink } from "./view.js";
+import { createLink, readView } from "./view.js";
 
 const MAX_LISTED_REPORTS = 200;
 // The most findings that a verdict lists.
@@ -44,9 +44,21 @@ export function createReportRow(report) {
   );
 }
 
+function createEarlierRow(report) {
+  return createElement(
+    "div.report",
+    createBadge(report.status),
+    createElement("b", ` ${report.clients.join(" or ")} (${report.kind})`),
+    createElement("div.message.clamped", createReportLink(report)),
+  );
+}
+
 /** Reports belong to builds, which campaigns can share. The counters belong to one campaign. */
-export function renderReports(reports, campaign) {
-  const roots = new Set(selectRootReports(reports, campaign));
+export function renderReports({ reports: allReports, earlier_reports: earlierReports }, campaign) {
+  const { client } = readView();
+  const isSelected = (clients) => !client || !clients?.length || clients.includes(client);
+  const reports = allReports.filter((report) => isSelected(listSuspects(report)));
+  const roots = new Set(selectRootReports(allReports, campaign).filter((report) => isSelected(listSuspects(report))));
   const getRank = (report) => (roots.has(report) ? GATE_EFFECTS.indexOf(getGateEffect(report)) : GATE_EFFECTS.length);
   const listed = reports
     .toSorted((first, second) => getRank(first) - getRank(second) || first.kind.localeCompare(second.kind))
@@ -56,12 +68,15 @@ export function renderReports(reports, campaign) {
   if (symptomRows.length) {
     rows.push(createDisclosure("symptoms", `${formatQuantity(symptomRows.length, "report")} with the cause of another item`, ...symptomRows));
   }
+  const unfixed = earlierReports.filter(({ status, clients }) => ["pending", "inconclusive", "closed"].includes(status) && isSelected(clients));
+  const earlierRows = unfixed.slice(0, MAX_LISTED_REPORTS).map(createEarlierRow);
   const counts = Object.entries(OCCURRENCE_LABELS).map(([counter, label]) => [label, formatCount(campaign.statistics[counter])]);
   setChildren(
     "reports",
-    createElement("h2", "Other reports ", createElement("span", "on these builds, from any campaign")),
-    rows.length ? createElement("div.scroll.limited", ...rows) : createElement("p.empty", "No reports."),
+    createElement("h2", "Other reports ", createElement("span", `${client ? `of ${client}, ` : ""}on these builds, from any campaign`)),
+    rows.length ? createElement(client ? "div.scroll" : "div.scroll.limited", ...rows) : createElement("p.empty", "No reports."),
     reports.length > listed.length ? createElement("p.muted", `The first ${listed.length} of ${formatCount(reports.length)}.`) : "",
+    ...(earlierRows.length ? [createElement("h2", "Reports of other builds ", createElement("span", "not shown to be fixed on these")), createElement("div.scroll.limited", ...earlierRows)] : []),
     createTable(["In this campaign", "Occurrences"], counts, 1),
     createElement("p.muted", "These counts cover only the search. Triage, small clusters and other campaigns add further reports."),
   );

@@ -1,6 +1,7 @@
 // The verdict banner. It shows a verdict only while the request that returned it is recent.
 
 import { createDisclosure, createElement, getElement, setChildren } from "./dom.js";
+import { createLink } from "./view.js";
 
 const MAX_AGE_MS = 10_000;
 const EXPIRY_CHECK_INTERVAL_MS = 250;
@@ -34,10 +35,18 @@ export function withdrawVerdict(name, message, details = "") {
   renderBanner(name, [[message, details && disclosure]]);
 }
 
+function describeReason({ code, message, subject, item, command }, campaign) {
+  const waiver = subject && `forkhunt findings waive ${subject} --campaign ${campaign} --reason TEXT`;
+  const [label, step] = code === "inconclusive" ? ["Next: ", command] : ["An admin can accept it: ", waiver];
+  return [item ? createLink({ item }, message) : message, step ? createElement("div.muted", label, createElement("code", step)) : ""];
+}
+
+const createItemLink = (id) => (id === "restricted" ? "an item of another client" : createLink({ item: id }, id));
+
 /** Show `verdict`, which a request that was sent at `time` returned. */
 export function renderVerdict(verdict, time) {
   requestTime = time;
-  const lines = verdict.reasons.map(({ message, subject }) => [message, " ", createElement("code", subject ?? "")]);
+  const lines = verdict.reasons.map((reason) => describeReason(reason, verdict.campaign));
   if (verdict.verdict === "clean") lines.push(["no divergence on these builds, no work left, and all minimums met"]);
   if (verdict.over_budget_fork_count) {
     lines.push([`forks beyond the fault budget, which are no findings: ${verdict.over_budget_fork_count}`]);
@@ -46,7 +55,13 @@ export function renderVerdict(verdict, time) {
     lines.push([`hits of known causes that were not kept for reruns: ${verdict.dropped_hit_count}`]);
   }
   for (const { actor, reason, subject } of verdict.waivers) {
-    lines.push([`waived by ${actor}: ${reason} `, createElement("code", subject)]);
+    lines.push([`waived by ${actor}: ${reason} `, subject === "restricted" ? "" : createElement("code", subject)]);
+  }
+  for (const { actor, reason, subject } of verdict.closures) {
+    lines.push([`closed by ${actor}: `, createItemLink(subject), `: ${reason}`]);
+  }
+  if (verdict.closure_count > verdict.closures.length) {
+    lines.push([`earlier closures that are not listed: ${verdict.closure_count - verdict.closures.length}`]);
   }
   renderBanner(verdict.verdict, lines);
   const builds = Object.entries(verdict.builds).flatMap(([client, digest]) => {

@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 
-export const STATUSES = ["reproduces", "unconfirmed", "pending", "inconclusive", "fixed"];
+export const STATUSES = ["reproduces", "unconfirmed", "pending", "inconclusive", "closed", "fixed"];
 const MAX_PAGE = 1e6;
 
 export function readView() {

@@ -3,15 +3,17 @@
 import heapq
 import math
 from collections import ChainMap
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import groupby, islice
 from typing import Final
 
 from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
+from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
 from forkhunt.cluster.coordinator.gate.reports import (
     count_reports,
     find_reports,
     find_unexplained_occurrences,
+    list_culprits,
 )
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import reruns
@@ -21,16 +23,10 @@ from forkhunt.cluster.coordinator.state.state import (
     CampaignState,
     CoordinatorState,
 )
-from forkhunt.cluster.coordinator.state.waivers import classify_report
-from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
-from forkhunt.model.inheritance import UNREPRODUCED_FINDING, UNREPRODUCED_REPORT
 from forkhunt.model.upgrades import format_upgrade
 
 MAX_LISTED_ITEMS: Final = 100
-# The kind of subject for evidence that its own builds no longer show. No later builds can prove its fix.
-_UNTESTABLE_KIND: Final = "untestable"
-_SHARED_WAIVER_NOTE: Final = "; a waiver holds for all builds"
 
 
 async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id: str) -> Verdict:
@@ -52,17 +48,14 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     regenerations = {
         item.subject: item for builds in all_builds for item in reruns.list_regenerations(state, builds)
     }.values()
-    shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
-    unsaved = [reason.subject for reason in _find_unsaved_divergences(state, all_builds[0]) if reason.subject]
-    shared_waivers |= {key: waiver for key in unsaved if (waiver := reruns.find_shared_waiver(state, key))}
-    shared_waivers |= _find_untestable_waivers(state, all_builds[0])
-    waivers = ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
+    waivers = _collect_waivers(state, all_builds)
     shown_waivers = {
         *waivers.values(),
         *map(state.decisions.__getitem__, state.waiver_keys.get(all_builds[0].digest_key, ())),
     }
     saved_sets = [builds.saved for builds in all_builds]
     saved = saved_sets[0] if len(saved_sets) == 1 else set().union(*saved_sets)
+    closures = fixes.list_closures(state, all_builds)
     verdict = Verdict(
         "blocked",
         campaign.id,
@@ -76,6 +69,8 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
             MAX_LISTED_ITEMS, shown_waivers, key=lambda item: (item.created_at, item.id, item.subject)
         )[::-1],
         waiver_count=len(shown_waivers),
+        closures=closures[-MAX_LISTED_ITEMS:],
+        closure_count=len(closures),
         over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
         dropped_hit_count=sum(
             builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
@@ -89,6 +84,11 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
             if history.total.executed
         },
     )
+    blocking = (item for item in find_reports(state, campaign) if item.is_blocking)
+    verdict.blocking_reports = heapq.nsmallest(
+        MAX_LISTED_ITEMS, (item.report.id for item in blocking if item.report.id not in waivers)
+    )
+    verdict.owners = _find_owners(state, campaign, verdict)
     if saved:
         verdict.reasons = [Reason("finding", f"saved findings that reproduce on these builds: {len(saved)}")]
     else:
@@ -98,6 +98,32 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         verdict.reasons = list(islice(_sort_reasons(reasons), MAX_LISTED_ITEMS))
         verdict.verdict = "incomplete" if verdict.reasons else "clean"
     return verdict
+
+
+def _collect_waivers(state: CoordinatorState, all_builds: list[BuildState]) -> Mapping[str, Decision]:
+    """Return, by subject, the waivers of the equivalent `all_builds`, and those that hold for all builds."""
+    regenerations = (item for builds in all_builds for item in reruns.list_regenerations(state, builds))
+    shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
+    unsaved = [reason.subject for reason in _find_unsaved_divergences(state, all_builds[0]) if reason.subject]
+    shared_waivers |= {key: waiver for key in unsaved if (waiver := reruns.find_shared_waiver(state, key))}
+    shared_waivers |= fix_reasons.find_untestable_waivers(state, all_builds[0])
+    return ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
+
+
+def _find_owners(
+    state: CoordinatorState, campaign: CampaignState, verdict: Verdict
+) -> dict[str, tuple[str, ...]]:
+    """Return the suspects of each listed finding and blocking report, in the client names of `campaign`."""
+    all_builds = sorted(state.get_equivalent_builds(campaign.build_set), key=lambda item: item.id)
+    origins = {key: next(item for item in all_builds if key in item.saved) for key in verdict.findings}
+    reports = {item.report.id: item.report for item in find_reports(state, campaign)}
+    origins |= {key: state.builds[reports[key].build_set] for key in verdict.blocking_reports}
+    names = {digest: name for name, digest in verdict.builds.items()}
+    owners = {}
+    for item, origin in origins.items():
+        renamed = {name: names.get(build.digest, name) for name, build in origin.build_set.builds.items()}
+        owners[item] = tuple(sorted(renamed.get(name, name) for name in list_culprits(state, item, origin)))
+    return owners
 
 
 def _sort_reasons(reasons: Iterator[Reason]) -> Iterator[Reason]:
@@ -119,18 +145,22 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         if not restore.created_at:
             message = "two or more storage disks were empty, old or corrupt at once; saved data may be lost"
         yield Reason("restored", message, restore.id)
-    for builds in sorted(state.get_equivalent_builds(campaign.build_set), key=lambda item: item.id):
+    all_builds = sorted(state.get_equivalent_builds(campaign.build_set), key=lambda item: item.id)
+    waivers = _collect_waivers(state, all_builds)
+    for builds in all_builds:
         yield from _find_unfinished_work(state, builds)
         yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
         yield from _find_dropped_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
-        yield from _find_inconclusive_rechecks(state, builds)
-        yield from _find_inconclusive_reruns(state, builds)
+        yield from fix_reasons.find_inconclusive_fixes(state, campaign, builds, waivers)
+    yield from _find_unminimized_reports(state, state.builds[campaign.build_set])
     yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
     for report, client, is_blocking, message in find_reports(state, campaign):
         if is_blocking:
-            summary = message.partition("\n")[0]  # A backtrace can follow.
-            yield Reason("report", f"{format_report_title(report.kind, client)}: {summary}", report.id)
+            title, first_line = format_report_title(report.kind, client), message.partition("\n")[0]
+            clients = (client,) if client else report.suspects
+            command = f"forkhunt findings show {report.id}"
+            yield Reason("report", f"{title}: {first_line}", report.id, title, report.id, clients, command)
     yield from find_unexplained_occurrences(state, campaign)
 
 
@@ -154,54 +184,6 @@ def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
         event = events.get(campaign.close_reason, "was closed")
         subject = compute_id("stop", campaign.id, campaign.close_reason)
         yield Reason("stopped", f"the campaign {event} after {progress}", subject)
-
-
-def _find_untestable_waivers(state: CoordinatorState, builds: BuildState) -> dict[str, Decision]:
-    """Return, by subject, the waivers on other builds of evidence that no longer reproduces."""
-    return {
-        subject: waiver
-        for key in sorted({origin.digest_key for origin in reruns.find_origins(state, builds)})
-        for subject, waiver in state.waivers.get(key, {}).items()
-        if subject.startswith(_UNTESTABLE_KIND)
-    }
-
-
-def _find_inconclusive_rechecks(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
-    waivers = state.waivers.get(builds.digest_key, {})
-    for finding, recheck in builds.rechecks.items():
-        if recheck.inconclusive_reasons:
-            reasons = sorted(recheck.inconclusive_reasons)
-            message = f"the recheck of {finding} is inconclusive: {'; '.join(reasons)}"
-            subject = compute_id("inconclusive", builds.id, finding, reasons)
-            # An earlier release can have stored a waiver of that subject.
-            if reasons == [UNREPRODUCED_FINDING] and subject not in waivers:
-                subject = compute_id(_UNTESTABLE_KIND, finding, sorted(state.reproductions[finding]))
-                message += _SHARED_WAIVER_NOTE
-            yield Reason("inconclusive", message, subject)
-
-
-def _find_inconclusive_reruns(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
-    """Reports share a subject only if they are shown to have one cause."""
-    waivers = ChainMap(state.waivers.get(builds.digest_key, {}), _find_untestable_waivers(state, builds))
-    for reason, task_ids in builds.inconclusive_reruns.items():
-        reports = {}
-        for task_id in task_ids:
-            report = reruns.find_rerun_report(state, builds, task_id)
-            subject = compute_id("inconclusive", builds.id, reason, report.id if report else task_id)
-            if reason.endswith(UNREPRODUCED_REPORT) and subject not in waivers:
-                subject = compute_id(
-                    _UNTESTABLE_KIND, report.id if report else task_id.removesuffix(builds.id)
-                )
-            reports[subject] = report
-        listed: list[ReportAdded] = []
-        for subject in sorted(reports, key=lambda item: (item not in waivers, item)):
-            if report := reports[subject]:
-                if subject not in waivers and classify_report(state, report, listed) == "covered":
-                    continue
-                listed.append(report)
-            message = f"the rerun of {report.id if report else 'an earlier report'} is inconclusive: {reason}"
-            message += _SHARED_WAIVER_NOTE * subject.startswith(_UNTESTABLE_KIND)
-            yield Reason("inconclusive", message, subject)
 
 
 def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
@@ -238,13 +220,24 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
         yield Reason("rejected", message, subject)
     for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
         failures = builds.failures[task_id]
-        message = f"task {task_id} failed {len(failures)} times: {failures[-1].failure.message}"
+        summary = f"task {task_id} failed {len(failures)} times"
         # A rerun or a recheck can grow, and a waiver must not cover the scenarios that are added later.
         task = reruns.find_task(state, builds, task_id)
         subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
         if isinstance(task, RecheckTask):
-            subject += f"-{sum(map(len, state.reproductions[task.finding].values()))}"
-        yield Reason("quarantined", message, subject)
+            subject += f"-{sum(map(len, state.reproductions[task.item].values()))}"
+        yield Reason("quarantined", f"{summary}: {failures[-1].failure.message}", subject, summary)
+
+
+def _find_unminimized_reports(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+    """Only its minimized form gets the test of a fix."""
+    count = sum(
+        len(other.get_tasks(MinimizeTask))
+        for other in state.get_activity().busy.values()
+        if other.build_set.protocol == builds.build_set.protocol and other.digest_key != builds.digest_key
+    )
+    if count:
+        yield Reason("work", f"reports of other builds that await minimization: {count}")
 
 
 def _find_unsaved_divergences(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
@@ -290,9 +283,11 @@ def _find_omitted_hits(state: CoordinatorState, builds: BuildState, executor_cou
         )
         if executor_count:
             message += f", or {hours / executor_count:,.1f} hours on {executor_count:,} executors"
+        summary = None
         if failed_ids:
-            message += f"; {len(failed_ids)} failed: {builds.failures[failed_ids[0]][-1].failure.message}"
-        yield Reason("omitted_hits", message, subject)
+            summary = f"{message}; {len(failed_ids)} failed"
+            message = f"{summary}: {builds.failures[failed_ids[0]][-1].failure.message}"
+        yield Reason("omitted_hits", message, subject, summary)
 
 
 def _find_dropped_hits(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
@@ -306,7 +301,8 @@ def _find_dropped_hits(state: CoordinatorState, builds: BuildState) -> Iterator[
 
 def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:
     for task_id, message in builds.unreproduced.items():
-        yield Reason("unreproduced", f"a divergence did not reproduce: {message}", task_id)
+        summary = "a divergence did not reproduce"
+        yield Reason("unreproduced", f"{summary}: {message}", task_id, summary)
     for finding, count in builds.hits.items():
         message = f"divergences attributed to {finding}, which has not passed its replays: {count}"
         yield Reason("unconfirmed", message, _compute_hits_subject(builds, finding))

@@ -6,11 +6,13 @@ from typing import Final, NamedTuple
 
 from forkhunt.cluster.api import Reason, compute_id, format_report_title
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state.rechecks import get_declared_culprit
 from forkhunt.cluster.coordinator.state.report_records import get_symptom
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.coordinator.state.waivers import classify_report
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.model.inheritance import is_report_inherited
+from forkhunt.model.symptom import decode_symptom
 
 _MAX_NAMED_REPORTS: Final = 4
 
@@ -56,6 +58,28 @@ def find_report(state: CoordinatorState, campaign: CampaignState, report_id: str
     """Return the report `report_id` if it applies to `campaign`, even if another is listed in its place."""
     items = (item for items in _group_by_symptom(state, campaign) for item in items)
     return next((item for item in items if item.report.id == report_id), None)
+
+
+def list_culprits(state: CoordinatorState, item: str, origin: BuildState) -> tuple[str, ...]:
+    """Return the builds of `origin` that the finding or report `item` names, or that an admin has named."""
+    if culprit := get_declared_culprit(state, item, origin):
+        return (culprit,)
+    if report := origin.reports.get(item):
+        return (report.client,) if report.client else report.suspects
+    return origin.causes[item].clients if item in origin.causes else ()
+
+
+def is_report_applicable(state: CoordinatorState, report: ReportAdded, builds: BuildState) -> bool:
+    """Test whether the blocking `report` holds for `builds`, because they have the files that it names."""
+    origin = state.builds[report.build_set]
+    if origin.digest_key == builds.digest_key:
+        return True
+    clients = list_culprits(state, report.id, origin)
+    if len(clients) > 1 and report.kind in ("deviation", "value_difference"):
+        # A tie follows the builds that differ, so that rebuilding another one does not end it.
+        differing = decode_symptom(report.key, is_stall=False).subjects
+        clients = tuple(name for name in clients if name in differing) or clients
+    return is_report_inherited(report.kind, clients, _get_digests(origin), _get_digests(builds))
 
 
 def count_reports(state: CoordinatorState, campaign: CampaignState) -> dict[str, int]:
@@ -112,6 +136,7 @@ def _collect_reports(
         uncovered += unknown if lists_unknown else ()
         listed += [*waived, *uncovered[:1]]
         if not uncovered and waived[0].is_blocking:
+            unknown += (item for item, relation in relations if relation == "similar")
             waived_symptoms.append(
                 _describe_symptom(state, waived[0], unknown, [item.report for item in items])
             )
@@ -142,8 +167,7 @@ def _get_digests(builds: BuildState) -> dict[str, str]:
 def _group_by_symptom(state: CoordinatorState, campaign: CampaignState) -> list[list[ApplicableReport]]:
     """Return all reports that apply to `campaign`. In each group, the earliest on its own builds is first."""
     current = state.builds[campaign.build_set]
-    current_digests = _get_digests(current)
-    names = {digest: name for name, digest in current_digests.items()}
+    names = {digest: name for name, digest in _get_digests(current).items()}
     groups: dict[object, list[ApplicableReport]] = {}
     for builds in sorted(
         state.get_activity().get_evidence(current).reporting.values(),
@@ -154,14 +178,12 @@ def _group_by_symptom(state: CoordinatorState, campaign: CampaignState) -> list[
             builds.reports.values(), key=lambda item: (item.is_variant, item.report, item.id)
         ):
             is_blocking = report.is_blocking or report.kind in campaign.spec.gate.blocking_reports
-            clients = (report.client,) if report.client else report.suspects
             if builds.digest_key == current.digest_key or (
-                is_blocking and is_report_inherited(report.kind, clients, digests, current_digests)
+                is_blocking and is_report_applicable(state, report, current)
             ):
-                digest = digests.get(report.client or "")
+                client = get_declared_culprit(state, report.id, builds) or report.client
+                digest = digests.get(client or "")
                 message = builds.minimized_messages.get(report.id) or report.message
-                item = ApplicableReport(
-                    report, names[digest] if digest else report.client, is_blocking, message
-                )
+                item = ApplicableReport(report, names[digest] if digest else client, is_blocking, message)
                 groups.setdefault((report.kind, report.key, digest, report.is_blocking), []).append(item)
     return list(groups.values())

@@ -1,25 +1,26 @@
-"""Validates merges, splits and waivers."""
+"""Validates the decisions of admins."""
 
 import time
 
 from msgspec import structs
 
 from forkhunt.cluster.api import Decision, DecisionRequest, compute_id
-from forkhunt.cluster.coordinator.gate import gate, grouping, reports
+from forkhunt.cluster.coordinator.gate import fix_reasons, fixes, gate, grouping, reports
 from forkhunt.cluster.coordinator.http import views
 from forkhunt.cluster.coordinator.state.decision_records import (
     compute_decision_key,
     is_automatic,
     list_merges,
 )
-from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.tasks import RecheckTask
 from forkhunt.cluster.transport.errors import RequestError
 
 
 def find_decision(state: CoordinatorState, request: DecisionRequest) -> Decision | None:
     """Return the saved decision that has the id and the effect of `request`."""
-    target = request.target if request.action == "merge" else None
-    if request.action == "waive":
+    target = request.target if request.action in ("merge", "blame") else None
+    if request.action in ("waive", "close"):
         target = state.builds[state.get_campaign(request.target or "").build_set].digest_key
     return state.decisions.get(compute_decision_key(request.id, request.action, request.subject, target))
 
@@ -28,20 +29,23 @@ def create_decision(state: CoordinatorState, request: DecisionRequest, actor: st
     """Return the decision that `request` asks for, or raise `RequestError` if it is not allowed."""
     if any(decision.id == request.id for decision in state.decisions.values()):
         raise RequestError(409, f"id {request.id!r} belongs to another decision")
-    target = None
+    created_at = time.time() if request.created_at is None else request.created_at
+    decision = Decision(request.id, request.action, request.subject, None, request.reason, actor, created_at)
     match request.action:
         case "merge":
             target = _validate_merge(state, request.subject, request.target or "")
+            decision = structs.replace(decision, target=target)
         case "split":
             keys = state.merge_keys.get(request.subject, ())
             if not any(key in state.merges.get(state.decisions[key].subject, ()) for key in keys):
                 raise RequestError(404, f"{request.subject!r} is not the id of a merge that is in effect")
         case "waive":
             target = _validate_waiver(state, request.subject, request.target or "")
-    created_at = time.time() if request.created_at is None else request.created_at
-    decision = Decision(
-        request.id, request.action, request.subject, target, request.reason, actor, created_at
-    )
+            decision = structs.replace(decision, target=target)
+        case "close":
+            decision = _create_closure(state, decision, state.get_campaign(request.target or ""))
+        case "blame":
+            decision = _create_blame(state, decision, request.target or "")
     if is_automatic(decision):
         raise RequestError(
             400, f"for the actor {actor!r}, the reason {request.reason!r} marks automatic decisions"
@@ -57,6 +61,52 @@ def list_implied_splits(state: CoordinatorState, decision: Decision) -> list[Dec
         structs.replace(decision, id=compute_id("split", decision.id, merge_id), subject=merge_id)
         for merge_id in sorted(merge_ids - {decision.subject})
     ]
+
+
+def _list_origins(state: CoordinatorState, item: str) -> list[BuildState]:
+    """Return the build sets on which `item` is saved, or raise `RequestError` if there is none."""
+    origins = [builds for builds in state.builds.values() if item in builds.saved or item in builds.reports]
+    if not origins:
+        raise RequestError(404, f"{item!r} is not the id of a finding or a report")
+    return origins
+
+
+def _create_closure(state: CoordinatorState, decision: Decision, campaign: CampaignState) -> Decision:
+    """Return `decision` with all that the rechecks of its subject on the builds of `campaign` left open."""
+    item, all_builds = decision.subject, state.get_equivalent_builds(campaign.build_set)
+    _list_origins(state, item)
+    tested = [builds for builds in all_builds if item in builds.rechecks]
+    assessments = [fixes.assess_fix(state, builds, item) for builds in tested]
+    if (
+        any(item in builds.saved or item in builds.hits for builds in all_builds)
+        or any(assessment.status == "reproduces" for assessment in assessments)
+        or reports.find_report(state, campaign, item)
+    ):
+        raise RequestError(409, f"{item} reproduces on the builds of {campaign.id}, so it cannot be closed")
+    if any(builds.rechecks[item].task in builds.get_tasks(RecheckTask) for builds in tested):
+        raise RequestError(409, f"the test of the fix of {item} is still running; see `forkhunt gate --wait`")
+    checks = [check for assessment in assessments for check in assessment.open_checks]
+    if not checks or not fix_reasons.needs_fix(state, campaign, item):
+        status = (
+            f"its status is {assessments[0].status}" if assessments and not checks else "it is not tested"
+        )
+        raise RequestError(409, f"{item} needs no closure on the builds of {campaign.id}: {status}")
+    return structs.replace(
+        decision,
+        target=all_builds[0].digest_key,
+        clients=tuple(sorted({client for check in checks for client in check.result.clients})),
+        keys=tuple(sorted({key for check in checks for key in check.required_keys})),
+    )
+
+
+def _create_blame(state: CoordinatorState, decision: Decision, culprit: str) -> Decision:
+    names = {name for origin in _list_origins(state, decision.subject) for name in origin.build_set.builds}
+    if culprit not in names:
+        raise RequestError(
+            404, f"{decision.subject} has no build {culprit!r}; its builds are {', '.join(sorted(names))}"
+        )
+    previous = state.fixes.culprit_declarations.get(decision.subject, decision)
+    return structs.replace(decision, target=culprit, sequence_number=previous.sequence_number + 1)
 
 
 def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from forkhunt.cluster import api
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import grouping
-from forkhunt.cluster.coordinator.http import views
+from forkhunt.cluster.coordinator.http import access, views
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.model.finding import Cause
@@ -63,7 +63,14 @@ class FindingIndex:
         """Return the counts and the page that a reader limited to `reader_client`, if any, may see."""
         _, groups, merged = await self._get_index(campaign, query.fold)
         if reader_client is not None:
-            groups = {key: groups.get(reader_client, {}) for key in (None, reader_client)}
+            own = {status: list(ids) for status, ids in groups.get(reader_client, {}).items()}
+            for status, ids in groups.get(UNATTRIBUTED, {}).items():
+                own.setdefault(status, []).extend(ids)
+            # A group has the client names of the campaign, and visibility those of each finding's builds.
+            for ids in own.values():
+                ids[:] = [key for key in ids if access.is_finding_visible(self._state, key, reader_client)]
+            own = {status: ids for status, ids in own.items() if ids}
+            groups = {None: own, reader_client: own}
         selected = [
             groups.get(query.client, {}).get(status, [])
             for status in STATUSES
@@ -72,7 +79,7 @@ class FindingIndex:
         page = list(islice(chain(*selected), query.offset, query.offset + query.limit))
 
         def describe_findings(ids: Iterable[str]) -> list[api.Finding]:
-            visible = (key for key in ids if views.is_finding_visible(self._state, key, reader_client))
+            visible = (key for key in ids if access.is_finding_visible(self._state, key, reader_client))
             shown = (views.get_finding(self._state, key, reader_client, campaign) for key in visible)
             return [views.describe_finding(self._state, saved, campaign, reader_client) for saved in shown]
 

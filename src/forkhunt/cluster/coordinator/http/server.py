@@ -15,7 +15,7 @@ from aiohttp import web
 from forkhunt.cluster import api, records
 from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator.gate import gate
-from forkhunt.cluster.coordinator.http import decisions, validation, views
+from forkhunt.cluster.coordinator.http import access, decisions, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
@@ -214,7 +214,7 @@ class Coordinator:
 
     async def _get_verdict(self, call: Call) -> api.Verdict:
         verdict = await gate.read_verdict(self.log, self.state, call.request.match_info["campaign"])
-        return views.restrict_verdict(self.state, verdict, call.identity.client)
+        return access.restrict_verdict(self.state, verdict, call.identity.client)
 
     async def _list_campaigns(self, call: Call) -> api.CampaignList:
         query = call.read_query(CampaignQuery)
@@ -228,7 +228,8 @@ class Coordinator:
 
     async def _list_reports(self, call: Call) -> api.ReportList:
         campaign = await self._read_campaign(call)
-        return api.ReportList(views.list_reports(self.state, campaign, call.identity.client))
+        arguments = self.state, campaign, call.identity.client
+        return api.ReportList(views.list_reports(*arguments), list(views.list_earlier_reports(*arguments)))
 
     async def _get_coverage(self, call: Call) -> msgspec.Raw:
         coverage = views.describe_coverage(await self._read_campaign(call), call.identity.client)
@@ -238,7 +239,9 @@ class Coordinator:
     async def _get_report(self, call: Call) -> api.ReportDetail:
         await self.log.synchronize()
         added = views.get_report(self.state, call.request.match_info["report"], call.identity.client)
-        report = await self.log.read_payload(added.report, Report)
+        report = access.restrict_report(
+            await self.log.read_payload(added.report, Report), call.identity.client
+        )
         return api.ReportDetail(added.id, report, self.state.builds[added.build_set].build_set)
 
     async def _read_finding_query(self, call: Call) -> tuple[_FindingQuery, CampaignState | None]:
@@ -260,14 +263,14 @@ class Coordinator:
         # Records are applied during those reads, and the rest must be from one state.
         return api.FindingDetail(
             finding=views.describe_finding(self.state, saved, campaign, call.identity.client),
-            cause=occurrence.cause,
+            cause=access.restrict_cause(occurrence.cause, client),
             build_set=self.state.builds[occurrence.build_set].build_set,
             original=original,
             minimized=minimized,
             confirmed_by=saved.confirmed_by,
             occurrence=occurrence.id,
             occurrences=sorted(
-                item.occurrence.id for item in views.list_occurrences(self.state, finding, client)
+                item.occurrence.id for item in access.list_occurrences(self.state, finding, client)
             ),
             decisions=[] if call.identity.client else views.list_decisions(self.state, occurrence.finding),
         )

@@ -3,7 +3,6 @@
 import bisect
 from collections.abc import Iterator
 from itertools import chain, islice
-from typing import Final
 
 from msgspec import structs
 
@@ -12,48 +11,24 @@ from forkhunt.cluster.api import (
     CampaignStatus,
     CoverageDetail,
     Decision,
+    EarlierReport,
     Finding,
     FindingPage,
     FindingStatus,
-    Reason,
     ReportSummary,
     Verdict,
 )
+from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
 from forkhunt.cluster.coordinator.gate.grouping import get_merge_target, link_reports
-from forkhunt.cluster.coordinator.gate.reports import find_reports
+from forkhunt.cluster.coordinator.gate.reports import find_reports, list_culprits
+from forkhunt.cluster.coordinator.http import access
 from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.rechecks import get_declared_culprit
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.tasks import TRIAGE_TASK_TYPES
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.model.campaign import CLIENT_NAME
 from forkhunt.model.finding import Cause
-
-_RESTRICTED_MESSAGE: Final = "details need an unrestricted reader"
-
-
-def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | None) -> Verdict:
-    """Return `verdict` without the details that could describe another client's bug."""
-    if client is None:
-        return verdict
-    return structs.replace(
-        verdict,
-        reasons=[
-            Reason(reason.code, _RESTRICTED_MESSAGE) if reason.subject else reason
-            for reason in verdict.reasons
-        ],
-        findings=[finding for finding in verdict.findings if is_finding_visible(state, finding, client)],
-        waivers=[_restrict_waiver(state, waiver, client) for waiver in verdict.waivers],
-        coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
-    )
-
-
-def _restrict_waiver(state: CoordinatorState, waiver: Decision, client: str) -> Decision:
-    """Every reader sees that a verdict has a waiver, but the details only for a report on its `client`."""
-    reports = filter(None, (builds.reports.get(waiver.subject) for builds in state.builds.values()))
-    if any(_is_report_visible(report, client) for report in reports):
-        return waiver
-    return structs.replace(waiver, id="restricted", subject="restricted", reason=_RESTRICTED_MESSAGE)
 
 
 def describe_campaign(
@@ -92,7 +67,7 @@ def describe_campaign(
         cpu_seconds=builds.cpu_seconds,
         unit_cpu_seconds=campaign.unit_cpu_seconds,
         build_error=build_error if client is None else None,
-        verdict=restrict_verdict(state, verdict, client),
+        verdict=access.restrict_verdict(state, verdict, client),
     )
 
 
@@ -119,18 +94,14 @@ def list_findings(
     """Return up to `limit` findings whose ids are greater than `after`."""
     ids = state.finding_ids
     remaining = (ids[index] for index in range(bisect.bisect_right(ids, after), len(ids)))
-    page = list(islice((key for key in remaining if is_finding_visible(state, key, client)), limit + 1))
+    page = list(
+        islice((key for key in remaining if access.is_finding_visible(state, key, client)), limit + 1)
+    )
     findings = [
-        describe_finding(state, get_finding(state, key, None, campaign), campaign, client)
+        describe_finding(state, get_finding(state, key, client, campaign), campaign, client)
         for key in page[:limit]
     ]
     return FindingPage(findings, findings[-1].id if len(page) > limit else None)
-
-
-def list_occurrences(state: CoordinatorState, finding: str, client: str | None) -> list[OccurrenceSaved]:
-    """Return every saved occurrence of `finding` that names `client`."""
-    saved = (item for builds in state.builds.values() for item in builds.occurrences.get(finding, ()))
-    return [item for item in saved if client in (None, *item.occurrence.cause.clients)]
 
 
 def get_finding(
@@ -143,7 +114,7 @@ def get_finding(
     """Return the occurrence on the builds of `campaign`, or else the first. A hidden one does not exist."""
     visible = [
         item
-        for item in list_occurrences(state, finding, client)
+        for item in access.list_occurrences(state, finding, client)
         if occurrence_id in (None, item.occurrence.id)
     ]
     if not visible:
@@ -159,9 +130,14 @@ def get_finding(
     return min(visible, key=rank_occurrence)
 
 
-def bind_cause(state: CoordinatorState, saved: OccurrenceSaved, builds: BuildState) -> Cause:
+def bind_cause(
+    state: CoordinatorState, saved: OccurrenceSaved, builds: BuildState, client: str | None = None
+) -> Cause:
     """Return the cause of `saved`. A build that `builds` has too gets the name that it has there."""
     cause, origin = saved.occurrence.cause, state.builds[saved.occurrence.build_set]
+    cause = access.restrict_cause(cause, client)
+    if culprit := get_declared_culprit(state, saved.occurrence.finding, origin):
+        cause = structs.replace(cause, clients=(culprit,), blame=None)
     by_digest = {build.digest: name for name, build in builds.build_set.builds.items()}
     names = {name: by_digest.get(build.digest, name) for name, build in origin.build_set.builds.items()}
     return cause.rename_clients(names)
@@ -173,11 +149,13 @@ def describe_finding(
     """Return the list entry of a finding."""
     occurrence, finding = saved.occurrence, saved.occurrence.finding
     builds = state.builds[campaign.build_set if campaign else occurrence.build_set]
-    cause = bind_cause(state, saved, builds)
+    cause = bind_cause(state, saved, builds, client)
     status = get_finding_status(state, builds, finding) if campaign else None
     reasons = []
     if status == "inconclusive":
-        reasons = [_RESTRICTED_MESSAGE] if client else _list_inconclusive_reasons(state, builds, finding)
+        reasons = (
+            [access.RESTRICTED_MESSAGE] if client else _list_inconclusive_reasons(state, builds, finding)
+        )
     target = get_merge_target(state, finding)
     return Finding(
         id=finding,
@@ -188,18 +166,19 @@ def describe_finding(
         hit_count=state.hit_counts.get(finding, 0),
         atom_count=occurrence.atom_count,
         minimized_atom_count=occurrence.minimized_atom_count,
-        merged_into=target if target and is_finding_visible(state, target, client) else None,
+        merged_into=target if target and access.is_finding_visible(state, target, client) else None,
         status=status,
         inconclusive_reasons=tuple(reasons),
         first_hit_cpu_seconds=builds.first_hit_cpu_seconds.get(finding),
         locations=cause.locations,
         stake_share=cause.stake_share,
+        is_tie=cause.blame == "undecided",
         campaign_hit_count=builds.hits.get(finding, 0) if campaign else None,
     )
 
 
 def list_decisions(state: CoordinatorState, finding: str) -> list[Decision]:
-    """Return the merges from or into `finding`, and the splits that revoke them."""
+    """Return the decisions on `finding`, the merges into it, and the splits that revoke those."""
     merges = {item.id for item in state.decisions.values() if finding in (item.subject, item.target)}
     decisions = (item for item in state.decisions.values() if item.id in merges or item.subject in merges)
     return sorted(decisions, key=lambda item: item.created_at)
@@ -214,19 +193,24 @@ def list_reports(state: CoordinatorState, campaign: CampaignState, client: str |
     if (decision_count, causes) != (len(state.decisions), builds.causes):
         items = list(_summarize_reports(state, campaign))
         state.report_cache[key] = len(state.decisions), dict(builds.causes), items
-    visible = {report.id: summary for report, summary in items if _is_report_visible(report, client)}
+    visible = {
+        report.id: summary for report, summary in items if access.is_report_visible(state, report, client)
+    }
     blocking_ids = {summary.id for _, summary in items if summary.forbids_clean}
 
-    def restrict_link(summary: ReportSummary) -> ReportSummary:
-        parent = summary.merged_into
-        if client is None or parent is None or parent in visible:
+    def restrict_summary(summary: ReportSummary) -> ReportSummary:
+        if client is None:
             return summary
-        if parent in state.findings and is_finding_visible(state, parent, client):
+        locations = tuple(item for item in summary.locations if item.client == client)
+        summary, parent = structs.replace(summary, locations=locations), summary.merged_into
+        if parent is None or parent in visible:
+            return summary
+        if parent in state.findings and access.is_finding_visible(state, parent, client):
             return summary
         has_hidden_cause = parent in builds.saved or parent in blocking_ids
         return structs.replace(summary, merged_into=None, has_hidden_cause=has_hidden_cause)
 
-    return list(map(restrict_link, visible.values()))
+    return list(map(restrict_summary, visible.values()))
 
 
 def _summarize_reports(
@@ -237,14 +221,43 @@ def _summarize_reports(
     for report, name, is_blocking, message in find_reports(state, campaign):
         form = builds.report_forms.get(report.id)
         locations = form.cause.locations if form and form.cause else ()
+        is_declared = get_declared_culprit(state, report.id, state.builds[report.build_set]) is not None
+        suspects = () if is_declared else report.suspects
         fields = report.id, report.kind, report.key, name, message, is_blocking, links.get(report.id)
-        yield report, ReportSummary(*fields, locations, report.suspects, report.id in waivers)
+        yield report, ReportSummary(*fields, locations, suspects, report.id in waivers)
+
+
+def list_earlier_reports(
+    state: CoordinatorState, campaign: CampaignState, client: str | None
+) -> Iterator[EarlierReport]:
+    """Yield the reports of other builds whose fix the verdict of `campaign` depends on."""
+    builds = state.builds[campaign.build_set]
+    for item in sorted(builds.rechecks):
+        report = fixes.find_tested_report(state, item)
+        if (
+            report
+            and access.is_report_visible(state, report, client)
+            and fix_reasons.needs_fix(state, campaign, item)
+        ):
+            origin, (status, checks, _) = (
+                state.builds[report.build_set],
+                fixes.assess_fix(state, builds, item),
+            )
+            reasons = fix_reasons.describe_checks(checks) if status == "inconclusive" else []
+            yield EarlierReport(
+                item,
+                report.kind,
+                list_culprits(state, item, origin),
+                origin.minimized_messages.get(item) or report.message,
+                status,
+                (access.RESTRICTED_MESSAGE,) if client and reasons else tuple(reasons),
+            )
 
 
 def get_report(state: CoordinatorState, report_id: str, client: str | None) -> ReportAdded:
     """Return a report. A hidden one gives the same error as one that does not exist."""
     for builds in state.builds.values():
-        if (report := builds.reports.get(report_id)) and _is_report_visible(report, client):
+        if (report := builds.reports.get(report_id)) and access.is_report_visible(state, report, client):
             return structs.replace(report, report=builds.minimized_reports.get(report_id, report.report))
     raise RequestError(404, f"report {report_id!r} does not exist")
 
@@ -254,7 +267,9 @@ def check_build_access(state: CoordinatorState, digest: str, client: str) -> Non
     for builds in state.builds.values():
         names = [name for name, build in builds.build_set.builds.items() if build.digest == digest]
         if names and (
-            client in names or _has_finding(builds, client) or _has_blocking_report(state, builds, client)
+            client in names
+            or _has_finding(state, builds, client)
+            or _has_blocking_report(state, builds, client)
         ):
             return
     raise RequestError(
@@ -262,8 +277,10 @@ def check_build_access(state: CoordinatorState, digest: str, client: str) -> Non
     )
 
 
-def _has_finding(builds: BuildState, client: str) -> bool:
-    return any(client in saved.occurrence.cause.clients for saved in chain(*builds.occurrences.values()))
+def _has_finding(state: CoordinatorState, builds: BuildState, client: str) -> bool:
+    return any(
+        access.is_occurrence_visible(state, saved, client) for saved in chain(*builds.occurrences.values())
+    )
 
 
 def _has_blocking_report(state: CoordinatorState, builds: BuildState, client: str) -> bool:
@@ -272,18 +289,6 @@ def _has_blocking_report(state: CoordinatorState, builds: BuildState, client: st
         for campaign in state.campaigns.values()
         for summary in list_reports(state, campaign, client)
     )
-
-
-def _is_report_visible(report: ReportAdded, client: str | None) -> bool:
-    """A report without any suspect names the clients that it concerns only in its message."""
-    if client is None or report.client is not None:
-        return client in (None, report.client)
-    return client in (report.suspects or CLIENT_NAME.findall(report.message))
-
-
-def is_finding_visible(state: CoordinatorState, finding: str, client: str | None) -> bool:
-    """Test whether a reader limited to `client` may see the saved `finding`."""
-    return client is None or bool(list_occurrences(state, finding, client))
 
 
 def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str) -> FindingStatus | None:
@@ -295,15 +300,18 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
         return "unconfirmed"
     if finding not in builds.rechecks:
         return None  # It belongs to another protocol.
-    if builds.find_task(builds.rechecks[finding].task):
-        return "pending"
+    if (status := fixes.assess_fix(state, builds, finding).status) == "pending":
+        return status
     if _list_inconclusive_reasons(state, builds, finding):
         return "inconclusive"
     origins = _list_hit_origins(state, builds, finding)
     has_reruns = any(reruns.has_open_hits(state, builds, origin) for origin in origins)
     omitting_ids = {item.origin.id for item in reruns.list_regenerations(state, builds) if not item.waiver}
     has_reruns = has_reruns or any(origin.id in omitting_ids for origin in origins)
-    return "pending" if has_reruns or _list_unexplained_reruns(builds, origins) else "fixed"
+    if has_reruns or _list_unexplained_reruns(builds, origins):
+        return "pending"
+    # The hit of a recheck can have the signature of another finding.
+    return "unconfirmed" if status == "reproduces" else status
 
 
 def _list_hit_origins(state: CoordinatorState, builds: BuildState, finding: str) -> list[BuildState]:
@@ -319,7 +327,7 @@ def _list_unexplained_reruns(builds: BuildState, origins: list[BuildState]) -> l
 
 def _list_inconclusive_reasons(state: CoordinatorState, builds: BuildState, finding: str) -> list[str]:
     recheck = builds.rechecks[finding]
-    reasons = set(recheck.inconclusive_reasons)
+    reasons = set(fix_reasons.describe_checks(fixes.assess_fix(state, builds, finding).open_checks))
     # Until its analysis, another divergence near the finding can still have the same cause.
     for task_id in filter(builds.find_task, recheck.candidates):
         outcome = "failed" if task_id in builds.quarantined else "is unfinished"

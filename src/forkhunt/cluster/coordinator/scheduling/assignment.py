@@ -6,8 +6,11 @@ from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
+from msgspec import structs
+
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.gate.fixes import list_accepted_keys
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.clock import CampaignClocks
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
@@ -135,6 +138,9 @@ class TaskAssigner:
         return issued
 
     def _assign_task(self, task: Task, waiter: Waiter, idle: list[Waiter]) -> None:
+        if isinstance(task, RecheckTask):
+            keys = list_accepted_keys(self._state, self._state.builds[task.build_set], task.item)
+            task = structs.replace(task, accepted_keys=keys)
         known = task.known if isinstance(task, ExploreTask) else self._state.get_snapshot(task.build_set)
         assignment = Assignment(task, self._state.builds[task.build_set].build_set, known)
         if isinstance(task, RecheckTask | RerunTask):

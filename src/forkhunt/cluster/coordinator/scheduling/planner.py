@@ -3,9 +3,9 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 from random import Random
-from typing import Final
+from typing import Final, TypeGuard
 
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
@@ -163,7 +163,7 @@ class UnitPlanner:
         builds = state.builds[campaign.build_set]
         # Rechecks come first, because they turn the earlier findings into known causes.
         is_first_unit = campaign.next_part == 0 and get_kind(ExploreTask) not in builds.cpu_seconds
-        awaits_rechecks = is_first_unit and bool(builds.get_tasks(RecheckTask))
+        awaits_rechecks = is_first_unit and _has_finding_rechecks(builds)
         self._is_held_back = awaits_rechecks or _has_backlog(builds, fleet)
         self._candidate_count = len(builds.get_tasks(AnalyzeTask))
 
@@ -255,16 +255,21 @@ def _has_workers(state: CoordinatorState, fleet: Fleet, builds: BuildState) -> b
 def _find_reruns(
     state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState, limit: int
 ) -> Iterator[Task]:
-    """Yield unleased reruns on `builds`, of which at most `limit` run at once."""
+    """Yield unleased rechecks of reports and reruns on `builds`, of which at most `limit` run at once."""
     # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
-    is_held_back = builds.get_tasks(RecheckTask) or _has_backlog(builds, fleet)
+    is_held_back = _has_finding_rechecks(builds) or _has_backlog(builds, fleet)
     if (
         not is_held_back
         and _has_workers(state, fleet, builds)
         and not reruns.is_superseded(state, builds, shares.current_keys)
     ):
         limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-        yield from filter(None, islice(reruns.find_reruns(state, builds, fleet.leases), limit))
+        rechecks = (
+            None if key in fleet.leases else task for key, task in builds.get_tasks(RecheckTask).items()
+        )
+        yield from filter(
+            None, islice(chain(rechecks, reruns.find_reruns(state, builds, fleet.leases)), limit)
+        )
 
 
 def _find_regenerations(
@@ -286,6 +291,14 @@ def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> I
     return (task for task_id, task in builds.get_tasks(task_type).items() if task_id not in fleet.leases)
 
 
+def _is_finding_recheck(task: Task) -> TypeGuard[RecheckTask]:
+    return isinstance(task, RecheckTask) and task.cause is not None
+
+
+def _has_finding_rechecks(builds: BuildState) -> bool:
+    return any(map(_is_finding_recheck, builds.get_tasks(RecheckTask).values()))
+
+
 def _get_urgent_recheck_limit(builds: BuildState, fleet: Fleet) -> int | None:
     """Triage or the first recheck often blocks `builds`, and then the other rechecks change no verdict."""
     if builds.get_tasks(ConfirmTask) or builds.get_tasks(AnalyzeTask):
@@ -296,13 +309,13 @@ def _get_urgent_recheck_limit(builds: BuildState, fleet: Fleet) -> int | None:
 
 
 def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) -> Iterator[Task]:
-    """Yield unleased rechecks. Among the first, that of the finding with the most hits comes first.
+    """Yield unleased rechecks of findings. Among the first, that with the most hits comes first.
 
     Its bug is the likeliest to remain. Until it is a known cause, its hits in other rechecks need analyses.
     """
-    tasks = (task for task in _find_unleased(builds, RecheckTask, fleet) if isinstance(task, RecheckTask))
+    tasks = (task for task in _find_unleased(builds, RecheckTask, fleet) if _is_finding_recheck(task))
     while batch := list(islice(tasks, tuning.SORTED_RECHECK_COUNT)):
-        yield from sorted(batch, key=lambda task: -state.hit_counts.get(task.finding, 0))
+        yield from sorted(batch, key=lambda task: -state.hit_counts.get(task.item, 0))
 
 
 def _find_confirmations(builds: BuildState, fleet: Fleet) -> Iterator[Task]:

@@ -13,13 +13,14 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.coordinator.scheduling import report_writer
 from forkhunt.cluster.coordinator.scheduling.recovery import detach_outdated_result
+from forkhunt.cluster.coordinator.scheduling.report_writer import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.scheduling.sampling import HitSampler
 from forkhunt.cluster.coordinator.state import report_records, reruns
 from forkhunt.cluster.coordinator.state.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.state.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.state.findings import count_confirmations, is_form_needed, is_other_bug
-from forkhunt.cluster.coordinator.state.report_records import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Position, covers_lengths
 from forkhunt.cluster.tasks import (
@@ -45,7 +46,6 @@ from forkhunt.cluster.tasks import (
     Submission,
     compress_items,
     create_hit_batches,
-    decompress_items,
     get_kind,
     hash_report,
 )
@@ -60,6 +60,7 @@ from forkhunt.model.work import (
     DuplicateHits,
     ExploreResult,
     Statistics,
+    VerifyResult,
 )
 
 _logger = logging.getLogger(__name__)
@@ -152,7 +153,7 @@ class _SubmissionWriter:
         self._is_repeated = reruns.find_task(state, self._builds, submission.task.id) is None
         # Set if the task's divergences come from scenarios that this other build set already keeps.
         self._rerun_of: str | None = None
-        if isinstance(task := submission.task, RerunTask) and not task.event_budget:
+        if isinstance(task := submission.task, RerunTask):
             self._rerun_of = task.origin
         self._hits: dict[str, int] = {}
         self._has_new_occurrence = False
@@ -198,7 +199,6 @@ class _SubmissionWriter:
                 for scenario in submission.outcome.split_scenarios:
                     self._add_single_rerun(task, scenario)
                 details["rerun_end"] = task.start + len(task.batches)
-                details["inconclusive_reasons"] = submission.outcome.observations.inconclusive_reasons
             case MinimizeTask() as task, Minimized(report=report):
                 self._add_minimized_report(task, report)
             case AnalyzeTask() as task, Analyzed(analysis=analysis) if candidate is not None:
@@ -207,16 +207,9 @@ class _SubmissionWriter:
             case ConfirmTask() as task, Confirmed(confirmations=confirmations):
                 self._add_confirmations(task, confirmations)
             case RecheckTask() as task, Rechecked(result=recheck):
-                if reproduction := recheck.reproduction:
-                    position = self._log.append_payload(reproduction)
-                    cause = recheck.cause or task.cause
-                    self._count_hits(cause.signature, 1)
-                    self._add_occurrence(cause, reproduction, position, reproduction, submission.worker)
-                    self._keep_hits([reproduction.scenario])
-                self._add_reports(recheck.reports)
-                statistics, candidates = recheck.statistics, recheck.candidates
-                reasons = tuple(text[:MAX_MESSAGE_LENGTH] for text in recheck.inconclusive_reasons)
-                details.update(rechecked=task.reproductions, inconclusive_reasons=reasons)
+                check = self._add_recheck(task, recheck)
+                statistics, candidates = recheck.result.statistics, recheck.result.candidates
+                details.update(rechecked=task.reproductions, check=check)
             case AuditTask(), Audited(report=report):
                 self._add_reports([report] if report else [])
             case _, Explored(is_final=False):
@@ -263,6 +256,25 @@ class _SubmissionWriter:
                 )
             )
 
+    def _add_recheck(self, task: RecheckTask, recheck: VerifyResult) -> records.FixCheck:
+        duplicates = recheck.result.duplicates
+        if (reproduction := recheck.reproduction) and (cause := recheck.cause or task.cause):
+            position = self._log.append_payload(reproduction)
+            self._count_hits(cause.signature, all(item.signature != cause.signature for item in duplicates))
+            self._add_occurrence(cause, reproduction, position, reproduction, self._submission.worker)
+            self._keep_hits([reproduction.scenario])
+        for duplicate in duplicates:
+            self._count_hits(duplicate.signature, duplicate.hit_count)
+        # Every release that keeps the bug of an item returns the same variants of its scenario.
+        self._keep_incidental_hits(
+            hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios
+        )
+        self._add_reports(recheck.result.reports)
+        for scenario in () if self._is_repeated else recheck.regressions:
+            self._log.append_record(records.RegressionAdded(self._builds.id, scenario))
+        assumed_keys = tuple(key for key in recheck.fix.keys if key in task.accepted_keys)
+        return records.FixCheck(task.item, task.origin, recheck.fix, task.culprit, assumed_keys)
+
     def _add_single_rerun(self, task: RerunTask, scenario: bytes) -> None:
         if (task_id := reruns.compute_single_task_id(task, scenario)) in self._state.added_ids:
             return
@@ -292,12 +304,7 @@ class _SubmissionWriter:
     def _add_packed_hits(self, outcome: Explored) -> None:
         for signature, count in outcome.unsampled_counts.items():
             self._count_hits(signature, count)
-        if self._rerun_of is None and isinstance(self._submission.task, RerunTask):
-            # Every release that keeps the bug of a report returns the same variants of its scenario.
-            self._keep_incidental_hits(
-                scenario for batch in outcome.hit_batches for scenario in decompress_items(batch.data)
-            )
-        elif self._rerun_of is None:
+        if self._rerun_of is None:
             self._keep_batches(outcome.hit_batches)
         if outcome.omitted_digests:
             self._omitted_reports.setdefault(None, [])
@@ -460,7 +467,7 @@ class _SubmissionWriter:
     def _add_reports(self, reports: Iterable[Report]) -> None:
         for report in dict.fromkeys(reports):
             # Only a completion has the counts.
-            is_stored = report_records.append_report(
+            is_stored = report_writer.append_report(
                 self._log, self._state, self._submission.task, report, can_omit=self._is_final
             )
             scenarios = report.other_scenarios if is_stored else (report.scenario, *report.other_scenarios)
@@ -472,7 +479,7 @@ class _SubmissionWriter:
     def _keep_occurrences(self, report: Report, scenarios: Sequence[bytes]) -> None:
         """Have other builds rerun the `scenarios` of `report`, whatever its minimization or a waiver does."""
         task, report_kind = self._submission.task, None if report.is_blocking else report.kind
-        if isinstance(task, RerunTask) and not task.event_budget:
+        if isinstance(task, RerunTask):
             return  # Its origin keeps them.
         can_regenerate = isinstance(task, ExploreTask) and self._is_final
         if can_regenerate and not reruns.has_space_for_hits(self._builds, report_kind):
@@ -482,7 +489,7 @@ class _SubmissionWriter:
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:
-            report_records.append_minimized_report(self._log, self._builds, added, report)
+            report_writer.append_minimized_report(self._log, self._builds, added, report)
 
     def _add_audits(self, samples: Iterable[AuditSample]) -> None:
         unit = self._submission.task

@@ -3,6 +3,7 @@
 from typing import Final
 
 from forkhunt.cluster.api import Decision, compute_id
+from forkhunt.cluster.coordinator.state import rechecks
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 
 SYSTEM_ACTOR: Final = "forkhunt"
@@ -22,12 +23,12 @@ def compute_decision_key(decision_id: str, action: str, subject: str, target: st
     return compute_id("decision", decision_id, action, subject, target)
 
 
-def apply_decision(state: CoordinatorState, decision: Decision) -> None:
-    """Add `decision` to `state`. Every order of concurrent ones gives the same result."""
-    key = compute_decision_key(decision.id, decision.action, decision.subject, decision.target)
+def apply_decision(state: CoordinatorState, added: Decision) -> None:
+    """Add the decision `added` to `state`. Every order of concurrent ones gives the same result."""
+    key = compute_decision_key(added.id, added.action, added.subject, added.target)
     # The earlier of two copies can be a refused attempt that was saved late.
-    copies = decision, state.decisions.get(key, decision)
-    decision = state.decisions[key] = max(copies, key=lambda item: (item.created_at, item.actor, item.reason))
+    copies = added, state.decisions.get(key, added)
+    decision = state.decisions[key] = max(copies, key=_rank_copy)
     match decision:
         case Decision(action="merge"):
             state.merge_keys.setdefault(decision.id, set()).add(key)
@@ -40,6 +41,33 @@ def apply_decision(state: CoordinatorState, decision: Decision) -> None:
             waivers = state.waivers.setdefault(digest_key, {})
             if decision.id <= waivers.get(decision.subject, decision).id:
                 waivers[decision.subject] = decision
+        case Decision(action="close"):
+            state.fixes.closure_keys.setdefault(decision.subject, set()).add(key)
+        case Decision(action="blame"):
+            _declare_culprit(state, added)
+
+
+def _rank_copy(decision: Decision) -> tuple[object, ...]:
+    return (
+        decision.created_at,
+        decision.actor,
+        decision.reason,
+        decision.keys,
+        decision.clients,
+        decision.sequence_number,
+    )
+
+
+def _declare_culprit(state: CoordinatorState, decision: Decision) -> None:
+    """The latest declaration counts. Of concurrent ones, that with the highest id does."""
+    declarations = state.fixes.culprit_declarations
+    declarations[decision.subject] = max(
+        decision,
+        declarations.get(decision.subject, decision),
+        key=lambda item: (item.sequence_number, item.id, item.target, _rank_copy(item)),
+    )
+    rechecks.update_rechecks(state, state.builds.values(), [decision.subject])
+    state.report_cache.clear()
 
 
 def _update_merges(state: CoordinatorState, merge_id: str) -> None:

@@ -1,4 +1,4 @@
-"""The part of the reducer that takes an occurrence to a saved finding, and that to its rechecks."""
+"""The part of the reducer that takes an occurrence to a saved finding."""
 
 import bisect
 import math
@@ -7,9 +7,9 @@ from itertools import groupby
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, PendingOccurrence, Recheck
-from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import ConfirmTask, RecheckTask
+from forkhunt.cluster.coordinator.state import rechecks
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, PendingOccurrence
+from forkhunt.cluster.tasks import ConfirmTask
 from forkhunt.model.finding import Cause, Reproduction
 from forkhunt.model.grouping import can_share_id
 
@@ -67,7 +67,9 @@ def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) ->
     """List the finding of `record`, and keep both forms for rechecks."""
     occurrence, finding = record.occurrence, record.occurrence.finding
     builds = state.builds[occurrence.build_set]
+    is_first = not builds.saved
     builds.saved.add(finding)
+    rechecks.record_affected_builds(state, finding, builds)
     remove_occurrence(builds, occurrence.id)
     # Every order of arrival must give the same list.
     ordered = sorted(
@@ -101,7 +103,9 @@ def save_occurrence(state: CoordinatorState, record: records.OccurrenceSaved) ->
         (other.occurrences[finding] for other in state.builds.values() if finding in other.saved),
         key=lambda forms: (min(saved.generation for saved in forms), forms[0].occurrence.build_set),
     )[0]
-    keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
+    rechecks.keep_reproductions(state, finding, builds.id, [occurrence.minimized, occurrence.original])
+    if is_first:
+        rechecks.update_rechecks(state, [builds], list(builds.rechecks))
 
 
 def count_hits(
@@ -112,67 +116,3 @@ def count_hits(
         # A repeated completion counts nothing, but a divergence that only it saw still forbids `clean`.
         for table in (builds.hits, state.hit_counts):
             table[finding] = table.get(finding, 0) + (0 if is_repeated else count)
-
-
-def keep_reproductions(state: CoordinatorState, finding: str, origin: str, positions: list[Position]) -> None:
-    """Add the payloads at `positions`, from the build set `origin`, to the rechecks of `finding`."""
-    by_origin = state.reproductions.setdefault(finding, {})
-    by_origin[origin] = sorted({*by_origin.get(origin, []), *positions})
-    if finding in state.findings:
-        for builds in state.builds.values():
-            update_recheck(state, builds, finding)
-
-
-def update_recheck(state: CoordinatorState, builds: BuildState, finding: str) -> None:
-    """Add a task to `builds` for the uncovered reproductions of `finding`, unless it is saved there."""
-    occurrence = state.findings[finding].occurrence
-    if builds.build_set.protocol != state.builds[occurrence.build_set].build_set.protocol:
-        return
-    # The id is constant, so the lease of a running recheck also holds back the next one.
-    task_id = f"recheck-{finding}-{builds.id}"
-    if finding in builds.saved:
-        if builds.rechecks.pop(finding, None):
-            del builds.recheck_findings[task_id]
-            builds.remove_task(task_id)
-        return
-    builds.recheck_findings[task_id] = finding
-    state.mark_changed(builds)
-    covered = builds.rechecks.setdefault(finding, Recheck(task_id)).covered
-    by_origin = state.reproductions[finding]
-    origins = [origin for origin, positions in by_origin.items() if not covered.issuperset(positions)]
-    if not origins:
-        builds.remove_task(task_id)
-        return
-    # A task has one `origin`. `occurrence.build_set` is first, and so gets `RECHECK_EVENT_BUDGET`.
-    origin = min(origins, key=lambda item: (item != occurrence.build_set, item))
-    uncovered = tuple(position for position in by_origin[origin] if position not in covered)
-    # The evidence of a fix comes from the smallest form.
-    minimized = [
-        saved.occurrence.minimized for saved in state.builds[origin].occurrences.get(finding, [])[:1]
-    ]
-    task = RecheckTask(
-        id=task_id,
-        build_set=builds.id,
-        finding=finding,
-        origin=origin,
-        cause=state.builds[origin].causes.get(finding, occurrence.cause),
-        reproductions=tuple(dict.fromkeys((*uncovered, *minimized))),
-        event_budget=tuning.LATE_REPRODUCTION_EVENT_BUDGET * len(uncovered)
-        if covered
-        else tuning.RECHECK_EVENT_BUDGET,
-    )
-    (builds.quarantined if task_id in builds.quarantined else builds.get_tasks(RecheckTask))[task_id] = task
-
-
-def complete_recheck(state: CoordinatorState, builds: BuildState, record: records.TaskCompleted) -> bool:
-    """Return whether `record` covers a reproduction that no earlier completion did."""
-    finding = builds.recheck_findings.get(record.task)
-    if finding is None:
-        return False
-    recheck = builds.rechecks[finding]
-    recheck.inconclusive_reasons.update(record.inconclusive_reasons or ())
-    is_new = not recheck.covered.issuperset(record.rechecked)
-    recheck.covered.update(record.rechecked)
-    recheck.candidates.update(record.candidates)
-    update_recheck(state, builds, finding)
-    return is_new

@@ -1,11 +1,17 @@
 """Applies the old records whose conversion needs the coordinator's state (docs/formats.md)."""
 
+from typing import Final
+
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator.state import findings, report_records, reruns
+from forkhunt.cluster.coordinator.state import rechecks, report_records, reruns
+from forkhunt.cluster.coordinator.state.fix_state import LegacyRecheck
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import RecheckTask, ScenarioTask
+from forkhunt.cluster.tasks import ScenarioTask
+
+# Before this `check_version`, reruns tested the fixes of reports, and reasons were stored as text.
+_FIRST_CODED_CHECK_VERSION: Final = 5
 
 
 def apply_legacy_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> bool:
@@ -13,11 +19,13 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
     stream = position[0]
     if isinstance(record, records.ReportAdded) and not record.is_blocking:
         _rerun_outdated_report(state, stream, record)
+    if isinstance(record, records.ReportAdded | records.ReportMinimized):
+        _index_legacy_report(state, stream, record)
     match record:
         case records.ReportAdded(extends_feed=False):
             report_records.add_report(state, position, record)
         case records.ReportMinimized(extends_feed=False):
-            report_records.add_minimized_report(state, position, record)
+            report_records.add_minimized_report(state, record)
         case records.DuplicateKept(build_set=""):
             # Its build set is that of the next completion in `stream`.
             state.unassigned_duplicates.setdefault(stream, []).append(record)
@@ -39,7 +47,9 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
             builds = state.builds[record.build_set]
             for duplicate in state.unassigned_duplicates.pop(stream, ()):
                 reruns.keep_batch(builds, "reproduction", stream, duplicate.reproduction)
-                findings.keep_reproductions(state, duplicate.finding, builds.id, [duplicate.reproduction])
+                rechecks.keep_reproductions(state, duplicate.finding, builds.id, [duplicate.reproduction])
+            if record.inconclusive_reasons is not None:
+                _add_legacy_recheck(state, record)
             return False
         case records.TaskFailed():
             # Its waiver covered every scenario of the task.
@@ -61,6 +71,42 @@ def _rerun_outdated_report(state: CoordinatorState, stream: int, record: records
     )
 
 
+def _index_legacy_report(
+    state: CoordinatorState, stream: int, record: records.ReportAdded | records.ReportMinimized
+) -> None:
+    """Record the series and the chunk in which an earlier release kept `record`. Its reruns have that id."""
+    is_original = isinstance(record, records.ReportAdded)
+    added = (
+        record
+        if isinstance(record, records.ReportAdded)
+        else state.builds[record.build_set].reports[record.id]
+    )
+    if added.check_version >= _FIRST_CODED_CHECK_VERSION or not (is_original or record.is_kept):
+        return
+    is_shared = not is_original or (added.is_kept and (added.is_blocking or not added.fingerprint))
+    kind, key = (
+        "report" if is_original else "minimized_report",
+        stream if is_shared else f"payload {record.report[1]}",
+    )
+    series_id = compute_id("series", record.build_set, kind, key, record.report[0])
+    state.fixes.legacy_report_ids.setdefault(series_id, []).append(record.id)
+
+
+def _add_legacy_recheck(state: CoordinatorState, record: records.TaskCompleted) -> None:
+    """Keep the text of the reasons of `record`, because the subjects of stored waivers hash it."""
+    key = record.task.partition("-")[2].removesuffix(f"-{record.build_set}")
+    if reruns.is_rerun_id(record.task):
+        index, _, series_id = key.partition("-")
+        report_ids = state.fixes.legacy_report_ids.get(series_id, [])
+        if not (record.inconclusive_reasons and index.isdecimal() and int(index) < len(report_ids)):
+            return
+        key = report_ids[int(index)]
+    by_version = state.builds[record.build_set].legacy_rechecks.setdefault(key, {})
+    legacy = by_version.setdefault(record.check_version, LegacyRecheck())
+    legacy.reasons.update((text, record.task) for text in record.inconclusive_reasons or ())
+    legacy.covered.update(record.rechecked)
+
+
 def _add_counted_work(state: CoordinatorState, stream: int, campaign_id: str, elapsed_s: float) -> None:
     """The clock that gave `elapsed_s` counted all work in `stream` since it last read 0."""
     campaign, end = state.campaigns[campaign_id], state.work_seconds.get(stream, 0.0)
@@ -75,4 +121,4 @@ def is_outdated_check(state: CoordinatorState, record: records.TaskCompleted | r
     if record.check_version >= records.CHECK_VERSION:
         return False
     task = state.builds[record.build_set].find_task(record.task)
-    return reruns.is_rerun_id(record.task) or isinstance(task, RecheckTask | ScenarioTask)
+    return record.task.startswith(("rerun-", "recheck-")) or isinstance(task, ScenarioTask)

@@ -12,7 +12,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.state import findings, report_records, reruns
+from forkhunt.cluster.coordinator.state import findings, rechecks, report_records, reruns
 from forkhunt.cluster.coordinator.state.corpus import evict_generations
 from forkhunt.cluster.coordinator.state.coverage import apply_coverage
 from forkhunt.cluster.coordinator.state.decision_records import apply_decision
@@ -127,8 +127,10 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             state.hints.ungrouped_ids.add(record.occurrence.build_set)
         case records.CauseAdded(cause=cause):
             _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
+        case records.RegressionAdded(scenario=scenario):
+            _extend_feed(state, record.build_set, position, KnownCause("", regression=scenario))
         case records.DuplicateKept():
-            findings.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
+            rechecks.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
         case records.HitsKept():
             if record.id:
                 state.hints.add_batch(record.id, record.scenario_ids, record.scenarios)
@@ -143,7 +145,7 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             if record.is_blocking:
                 _announce_report(state, position, record, None)
         case records.ReportMinimized():
-            report_records.add_minimized_report(state, position, record)
+            report_records.add_minimized_report(state, record)
             _announce_report(state, position, state.builds[record.build_set].reports[record.id], record.form)
         case records.DecisionMade(decision=decision):
             apply_decision(state, decision)
@@ -167,8 +169,7 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         build_set = record.spec.build_set
         builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
         state.builds[builds.id] = builds
-        for finding in state.findings:
-            findings.update_recheck(state, builds, finding)
+        rechecks.update_rechecks(state, [builds], state.reproductions)
 
 
 def _update_unsettled_ids(
@@ -254,8 +255,6 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         return
     if record.statistics.rejected_scenario_count:
         builds.incomplete_reruns.add((record.task, record.rerun_end))
-    for reason in record.inconclusive_reasons or () if record.rerun_end else ():
-        builds.inconclusive_reruns.setdefault(reason, set()).add(record.task)
     # Another attempt at the task can have tested other occurrences.
     for symptom, count in record.untested_counts.items():
         builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count
@@ -264,7 +263,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         task = None
     is_new_cause = any(finding not in builds.hits for finding in record.hits)
     _count_hits(state, builds, record, is_repeated=task is None)
-    if record.rechecked and not findings.complete_recheck(state, builds, record):
+    if record.rechecked and not rechecks.complete_recheck(state, builds, record):
         return
     if task is None:
         return
@@ -297,6 +296,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         case ConfirmTask():
             builds.pending_occurrences[task.occurrence].confirmed_by[task.id] = record.worker
         case RecheckTask():
+            builds.completed_rerun_count += task.cause is None  # Rechecks of reports ramp up with the reruns.
             return  # The task remains if reproductions were kept while it ran.
     builds.remove_task(task.id)
 

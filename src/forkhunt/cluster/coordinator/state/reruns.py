@@ -12,28 +12,15 @@ from typing import Final, NamedTuple, TypeGuard, get_args
 from forkhunt.cluster.api import Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, RerunCursor, Series
-from forkhunt.cluster.records import ReportAdded
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import (
-    HIT_KINDS,
-    MAX_BATCH_LENGTH,
-    REPORT_KINDS,
-    BatchKind,
-    RecheckTask,
-    RerunTask,
-    Task,
-)
+from forkhunt.cluster.tasks import HIT_KINDS, MAX_BATCH_LENGTH, BatchKind, RecheckTask, RerunTask, Task
 from forkhunt.model.finding import ReportKind
 
 # The key of `BuildState.cpu_seconds` for reruns of omitted hits.
 REGENERATION_KIND: Final = "regenerate"
 _STORED_KINDS: Final = frozenset(get_args(BatchKind)) - {"unit"}
-# Each such batch has its own task: a report gets a search, and a submitted scenario can end a worker.
-_SEPARATE_KINDS: Final = frozenset(("submitted", *REPORT_KINDS))
-_SEARCH_BUDGETS: Final[dict[BatchKind, int]] = {
-    "report": tuning.ORIGINAL_REPORT_EVENT_BUDGET,
-    "minimized_report": tuning.REPORT_EVENT_BUDGET,
-}
+# Each such batch has its own task: a report runs with shadows, and a submitted scenario can end a worker.
+_SEPARATE_KINDS: Final = frozenset(("submitted", "report"))
 
 
 class Regeneration(NamedTuple):
@@ -223,7 +210,6 @@ def create_single_task(
         chunk=0,
         start=0,
         batches=(payload,),
-        event_budget=0,
     )
 
 
@@ -283,8 +269,11 @@ def delays_settlement(state: CoordinatorState, builds: BuildState, origin: Build
     """
     if builds is origin or builds.build_set.protocol != origin.build_set.protocol:
         return False
-    single_tasks, kinds = builds.get_tasks(RerunTask).values(), _get_owed_kinds(state, builds)
-    has_rerun = any(isinstance(task, RerunTask) and task.origin == origin.id for task in single_tasks) or any(
+    tasks = chain(builds.get_tasks(RerunTask).values(), builds.get_tasks(RecheckTask).values())
+    kinds = _get_owed_kinds(state, builds)
+    has_rerun = any(
+        isinstance(task, RerunTask | RecheckTask) and task.origin == origin.id for task in tasks
+    ) or any(
         any(_find_open_tasks(builds, origin, series_id, ()))
         for series_id, series in origin.series.items()
         if series.kind in kinds
@@ -316,17 +305,6 @@ def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task
         return None
     is_open = int(index) in _OpenChunks(builds, series_id, origin.series[series_id])
     return _create_task(builds, origin, series_id, int(index)) if is_open else None
-
-
-def find_rerun_report(state: CoordinatorState, builds: BuildState, task_id: str) -> ReportAdded | None:
-    """Return the report that the rerun `task_id` tested, unless an earlier release stored it."""
-    index, series_id = _parse_task_id(builds, task_id)
-    for origin in find_origins(state, builds):
-        # A restore can have lost the chunk of a rerun that was in flight.
-        if (series := origin.series.get(series_id)) and int(index) < series.count_chunks():
-            payload = series.payload_stream, series.get_chunk(int(index))[0]
-            return origin.reports.get(origin.report_ids.get(payload, ""))
-    return None
 
 
 def complete_rerun(state: CoordinatorState, builds: BuildState, task: RerunTask, end: int) -> bool:
@@ -405,6 +383,5 @@ def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: 
         chunk=index,
         start=start,
         batches=tuple((series.payload_stream, item) for item in series.get_chunk(index)[start:]),
-        event_budget=_SEARCH_BUDGETS.get(series.kind, 0),
-        needs_split=has_failed and series.kind not in REPORT_KINDS,
+        needs_split=has_failed and series.kind != "report",
     )

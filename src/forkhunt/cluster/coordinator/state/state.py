@@ -12,6 +12,7 @@ from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.activity import ActivityIndex, CampaignIndex
 from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
+from forkhunt.cluster.coordinator.state.fix_state import FixIndex, LegacyRecheck, Recheck
 from forkhunt.cluster.coordinator.state.hints import SchedulingHints
 from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
 from forkhunt.cluster.records import (
@@ -137,16 +138,6 @@ class PendingOccurrence(Struct):
     confirmed_by: dict[str, str] = {}
 
 
-class Recheck(Struct):
-    """The reproductions that a finding's completed rechecks have `covered`, and what else they found."""
-
-    task: str
-    covered: set[Position] = set()
-    # The ids of the analyses of other divergences near the finding.
-    candidates: set[str] = set()
-    inconclusive_reasons: set[str] = set()
-
-
 class Series(Struct):
     """Kept batches of one kind: the indexes of their payloads, by chunk. Only the last chunk grows."""
 
@@ -199,25 +190,24 @@ class BuildState(Struct):
     # The sum of `Submission.work_seconds` over the tasks of `TRIAGE_TASK_TYPES`.
     triage_work_seconds: float = 0.0
     first_hit_cpu_seconds: dict[str, float] = {}
+    # By the id of a finding or a report of other builds.
     rechecks: dict[str, Recheck] = {}
-    # The keys of `rechecks`, by task id.
-    recheck_findings: dict[str, str] = {}
+    # By that id and `check_version`.
+    legacy_rechecks: dict[str, dict[int, LegacyRecheck]] = {}
     # Messages by the id of the analysis.
     unreproduced: dict[str, str] = {}
     reports: dict[str, ReportAdded] = {}
     # By symptom: the ids of its reports, and the occurrences that were neither tested nor stored.
     symptom_reports: dict[str, set[str]] = {}
     untested_counts: dict[str, int] = {}
-    # The kind, `is_blocking` and payload of each report that other builds rerun once a campaign blocks on it.
-    unkept_reports: set[tuple[ReportKind, bool, Position]] = set()
+    # The kind, `is_blocking`, payload and id of each report that is kept once a campaign blocks on it.
+    unkept_reports: set[tuple[ReportKind, bool, Position, str]] = set()
     # By `AnalyzeTask.split`: the number of consecutive analyses that found no new cause.
     consecutive_duplicate_counts: dict[str, int] = {}
     cpu_seconds: dict[str, float] = {}
     # By report id: the payload that replaces the first.
     minimized_reports: dict[str, Position] = {}
     report_forms: dict[str, ReportForm] = {}
-    # By the position of each payload of a report, minimized or not: its id.
-    report_ids: dict[Position, str] = {}
     minimized_messages: dict[str, str] = {}
     # The `scenario_id` of each minimized form that other builds rerun.
     kept_form_ids: set[str] = set()
@@ -236,9 +226,6 @@ class BuildState(Struct):
     unexplained_reruns: dict[str, str] = {}
     # The id and end of each rerun that skipped scenarios which the plug-in rejects.
     incomplete_reruns: set[tuple[str, int]] = set()
-    # Why reports of other sets are not fixed on this one, although their reruns did not show them: the ids
-    # of those reruns, by reason.
-    inconclusive_reruns: dict[str, set[str]] = {}
     retried_attempts: set[str] = set()
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
@@ -320,8 +307,9 @@ class CoordinatorState(Struct, dict=True):
     findings: dict[str, OccurrenceSaved] = {}
     finding_ids: list[str] = []
     hit_counts: dict[str, int] = {}
-    # By finding id and the build set on which they were saved: the payloads that a recheck runs.
+    # By finding or report id, and the build set on which they were saved: the payloads that a recheck runs.
     reproductions: dict[str, dict[str, list[Position]]] = {}
+    fixes: FixIndex = field(default_factory=FixIndex)
     # By stream: the records that wait for the completion that gives their build set (migrations.py).
     unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
     feeds: dict[str, Feed] = {}

@@ -1,20 +1,24 @@
 """Which reports of one symptom a waiver covers. An error here gives `clean`, so doubt means no."""
 
 from collections.abc import Sequence
-from typing import Literal
+from typing import Final, Literal, get_args
 
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import ReportAdded
 from forkhunt.model.finding import ReportForm
 
 # "unknown": the evidence neither ties a report to a waived cause, nor shows that it has another.
-Coverage = Literal["covered", "unknown", "different"]
+# "similar": a failure has all the evidence of a waived one, as another bug in the same code would.
+Coverage = Literal["covered", "similar", "unknown", "different"]
+# The waivers of earlier failures keep covering the similar ones.
+_FIRST_STRICT_CHECK_VERSION: Final = 5
 
 
 def classify_report(state: CoordinatorState, report: ReportAdded, waived: Sequence[ReportAdded]) -> Coverage:
     """Compare `report` with the `waived` ones of its symptom."""
     relations = {_compare_reports(state, report, other) for other in waived}
-    return "covered" if "covered" in relations else "unknown" if "unknown" in relations else "different"
+    ranked: tuple[Coverage, ...] = get_args(Coverage)
+    return min(relations, key=ranked.index, default="different")
 
 
 def has_equal_code(form: ReportForm, waived_form: ReportForm) -> bool:
@@ -33,9 +37,12 @@ def _compare_reports(state: CoordinatorState, report: ReportAdded, waived: Repor
     if waived_form is None or not waived_form.is_testable or form.is_exact > waived_form.is_exact:
         return "different"
     coverage = _compare_evidence(state, report, form, waived, waived_form)
+    if coverage != "covered" or report.kind != "client_failure":
+        return coverage
     # Every bug that one assertion detects has its backtrace and its switch.
-    is_doubtful = report.kind == "client_failure" and not has_equal_code(form, waived_form)
-    return "unknown" if coverage == "covered" and is_doubtful else coverage
+    if not has_equal_code(form, waived_form):
+        return "unknown"
+    return "covered" if report.check_version < _FIRST_STRICT_CHECK_VERSION else "similar"
 
 
 def _compare_evidence(

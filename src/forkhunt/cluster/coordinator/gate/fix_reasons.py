@@ -1,0 +1,100 @@
+"""The `inconclusive` reasons of a verdict. Their subjects hash stored codes, and never a message."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Final
+
+from forkhunt.cluster.api import Decision, Reason, compute_id
+from forkhunt.cluster.coordinator.gate import fixes, legacy_waivers
+from forkhunt.cluster.coordinator.gate.reports import is_report_applicable, list_culprits
+from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.records import FixCheck
+from forkhunt.model.fix_messages import format_fix_reason
+
+# With these the bug probably remains, so the next step is to replay it, and not to close it.
+_CONTRADICTING_CODES: Final = frozenset(("same_symptom", "repeated_output", "shadow_dispute", "substitution"))
+_REOPENED_CODE: Final = "reopened"
+_REOPENED_MESSAGE: Final = "the bug returned after its fix or closure, and this fix has no evidence yet"
+
+
+def find_untestable_waivers(state: CoordinatorState, builds: BuildState) -> dict[str, Decision]:
+    """Return, by subject, the waivers on other builds of items that their own builds no longer show."""
+    return {
+        subject: waiver
+        for key in sorted({origin.digest_key for origin in reruns.find_origins(state, builds)})
+        for subject, waiver in state.waivers.get(key, {}).items()
+        if subject.startswith(legacy_waivers.UNTESTABLE_KIND)
+    }
+
+
+def needs_fix(state: CoordinatorState, campaign: CampaignState, item: str) -> bool:
+    """Test whether the verdict of `campaign` depends on the rechecks of `item`.
+
+    A report that names its builds blocks by itself, until it is waived.
+    """
+    if (report := fixes.find_tested_report(state, item)) is None:
+        return True
+    is_blocking = report.is_blocking or report.kind in campaign.spec.gate.blocking_reports
+    return is_blocking and not is_report_applicable(state, report, state.builds[campaign.build_set])
+
+
+def find_inconclusive_fixes(
+    state: CoordinatorState, campaign: CampaignState, builds: BuildState, waivers: Mapping[str, Decision]
+) -> Iterator[Reason]:
+    """Yield a reason for each item with an open check on `builds`, whether it is in `waivers` or not."""
+    for item in builds.rechecks:
+        checks = fixes.assess_fix(state, builds, item).open_checks
+        if not checks or not needs_fix(state, campaign, item):
+            continue
+        codes = sorted({code for check in checks for code in _list_codes(check)})
+        if all(code == "unreproduced" for code, _ in codes):
+            subject = legacy_waivers.compute_untestable_subject(state, item)
+        else:
+            keys = sorted(set().union(*(check.required_keys for check in checks)))
+            subject = compute_id("inconclusive", builds.id, item, codes, keys)
+        if subject not in waivers:
+            subject = legacy_waivers.find_waived_subject(state, builds, item, checks, waivers) or subject
+        clients = list_culprits(state, item, state.builds[min(check.origin for check in checks)])
+        owners = f" ({', '.join(clients)})" if clients else ""
+        title = f"the fix of {item}{owners} is inconclusive"
+        counts = format_counts(checks)
+        yield Reason(
+            "inconclusive",
+            f"{title}: {'; '.join(describe_checks(checks))}; {counts}",
+            subject,
+            summary=f"{title}: {', '.join(dict.fromkeys(code for code, _ in codes))}; {counts}",
+            item=item,
+            clients=clients,
+            command=_format_command(campaign, item, {code for code, _ in codes}),
+        )
+
+
+def _format_command(campaign: CampaignState, item: str, codes: set[str]) -> str:
+    if codes & _CONTRADICTING_CODES:
+        return f"forkhunt findings export {item}"
+    if "tie" in codes:
+        return f"forkhunt findings blame {item} BUILD --reason TEXT"
+    return f"forkhunt findings close {item} --campaign {campaign.id} --reason TEXT"
+
+
+def describe_checks(checks: Iterable[FixCheck]) -> list[str]:
+    """Return the distinct reasons of the open `checks` as sorted clauses."""
+    return sorted(
+        {
+            text
+            for check in checks
+            for text in [*map(format_fix_reason, check.result.reasons)] or [_REOPENED_MESSAGE]
+        }
+    )
+
+
+def format_counts(checks: list[FixCheck]) -> str:
+    """Return a clause on the runs of the new builds in `checks`."""
+    replay_count = sum(check.result.replay_count for check in checks)
+    variant_count = sum(check.result.variant_count for check in checks)
+    return f"runs on these builds: {replay_count:,} replayed, {variant_count:,} mutated"
+
+
+def _list_codes(check: FixCheck) -> list[tuple[str, tuple[str, ...]]]:
+    codes: list[tuple[str, tuple[str, ...]]] = [(item.code, item.clients) for item in check.result.reasons]
+    return codes or [(_REOPENED_CODE, ())]

@@ -1,0 +1,108 @@
+"""Which fixes are accepted on a build set (journal/decisions/closures.md).
+
+A closure, or a fix with evidence, accepts the keys of a `FixResult`. It holds for its own digests, and for
+those that got their first campaign later, until the item returns.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from forkhunt.cluster.api import Decision, FindingStatus, is_report_id
+from forkhunt.cluster.coordinator.state import rechecks
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
+from forkhunt.cluster.records import FixCheck, ReportAdded
+
+
+class FixAssessment(NamedTuple):
+    """`open_checks` forbid `clean`. `closures` accept the checks that would otherwise be open too."""
+
+    status: FindingStatus
+    open_checks: list[FixCheck]
+    closures: list[Decision]
+
+
+def find_tested_report(state: CoordinatorState, item: str) -> ReportAdded | None:
+    """Return the report `item`, if other build sets test its fix."""
+    origin = rechecks.find_first_origin(state, item) if is_report_id(item) else None
+    return origin.reports[item] if origin else None
+
+
+def list_accepted_keys(state: CoordinatorState, builds: BuildState, item: str) -> tuple[str, ...]:
+    """Return the `FixResult.keys` of `item` that need no evidence on `builds`."""
+    keys = _find_verified_keys(state, builds, item)
+    return tuple(sorted(keys.union(*(closure.keys for closure in _find_closures(state, builds, item)))))
+
+
+def assess_fix(state: CoordinatorState, builds: BuildState, item: str) -> FixAssessment:
+    """Return what the completed rechecks of `item` on `builds` show."""
+    recheck = builds.rechecks[item]
+    checks = [
+        check
+        for check in recheck.checks
+        if check.culprit == rechecks.get_declared_culprit(state, item, state.builds[check.origin])
+    ]
+    open_checks = []
+    used_closures: set[Decision] = set()
+    if dependent := [check for check in checks if check.required_keys]:
+        verified_keys = _find_verified_keys(state, builds, item)
+        closures = list(_find_closures(state, builds, item))
+        for check in dependent:
+            missing_keys = check.required_keys - verified_keys
+            if missing_keys.difference(*(closure.keys for closure in closures)):
+                open_checks.append(check)
+            else:
+                used_closures.update(key for key in closures if missing_keys.intersection(key.keys))
+    status: FindingStatus = "inconclusive" if open_checks else "closed" if used_closures else "fixed"
+    if any(check.result.status == "reproduces" for check in checks):
+        # The recurrence is a finding or a report of `builds`, which forbids `clean` itself.
+        status, used_closures = "reproduces", set()
+    elif builds.find_task(recheck.task):
+        status = "pending"
+    return FixAssessment(status, open_checks, sorted(used_closures, key=lambda closure: closure.id))
+
+
+def list_closures(state: CoordinatorState, all_builds: list[BuildState]) -> list[Decision]:
+    """Return the closures on which the verdict of the equivalent `all_builds` relies, oldest first."""
+    closures = {
+        closure
+        for builds in all_builds
+        for item in state.fixes.closure_keys.keys() & builds.rechecks.keys()
+        if not any(item in other.saved or item in other.hits for other in all_builds)
+        for closure in assess_fix(state, builds, item).closures
+    }
+    return sorted(closures, key=lambda closure: (closure.created_at, closure.id, closure.subject))
+
+
+def _find_verified_keys(state: CoordinatorState, builds: BuildState, item: str) -> set[str]:
+    by_digest_key = state.fixes.verified_keys.get(item, {})
+    return set().union(
+        *(keys for source, keys in by_digest_key.items() if _is_inherited(state, item, source, builds))
+    )
+
+
+def _find_closures(state: CoordinatorState, builds: BuildState, item: str) -> Iterator[Decision]:
+    for key in state.fixes.closure_keys.get(item, ()):
+        if _is_inherited(state, item, state.decisions[key].target or "", builds):
+            yield state.decisions[key]
+
+
+def _is_inherited(state: CoordinatorState, item: str, source: str, builds: BuildState) -> bool:
+    """Test whether what was accepted for `item` on the digest key `source` holds on `builds`.
+
+    Builds that precede the bug say nothing about its fix, so `source` must follow every earlier occurrence.
+    """
+    if source == builds.digest_key:
+        return True
+    report, affected = find_tested_report(state, item), state.fixes.affected_digest_keys
+    digest_keys = affected.get(item, set()) | affected.get(report.fingerprint if report else "", set())
+    end = _get_release_order(state, builds.digest_key)
+    earlier = [order for key in digest_keys if (order := _get_release_order(state, key)) <= end]
+    return bool(earlier) and max(earlier) < _get_release_order(state, source) < end
+
+
+def _get_release_order(state: CoordinatorState, digest_key: str) -> tuple[int, float, str]:
+    return min(
+        campaign.get_start_order()
+        for builds in state.get_activity().by_digest_key[digest_key]
+        for campaign in state.campaign_index.list_campaigns(builds.id)
+    )

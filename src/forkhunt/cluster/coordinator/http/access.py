@@ -1,0 +1,105 @@
+"""What a reader that is limited to `client` may see. With `client` None, nothing is hidden."""
+
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.cluster.api import Decision, Reason, Verdict, is_report_id
+from forkhunt.cluster.coordinator.gate.reports import list_culprits
+from forkhunt.cluster.coordinator.state.rechecks import get_declared_culprit
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
+from forkhunt.model.campaign import CLIENT_NAME
+from forkhunt.model.finding import Cause, Report
+
+RESTRICTED_MESSAGE: Final = "details need an unrestricted reader"
+
+
+def is_occurrence_visible(state: CoordinatorState, saved: OccurrenceSaved, client: str | None) -> bool:
+    """An occurrence that names no build can be the fault of each one."""
+    occurrence, origin = saved.occurrence, state.builds[saved.occurrence.build_set]
+    if culprit := get_declared_culprit(state, occurrence.finding, origin):
+        return client in (None, culprit)
+    return client is None or client in (occurrence.cause.clients or origin.build_set.builds)
+
+
+def list_occurrences(state: CoordinatorState, finding: str, client: str | None) -> list[OccurrenceSaved]:
+    """Return every saved occurrence of `finding` that `client` may see."""
+    saved = (item for builds in state.builds.values() for item in builds.occurrences.get(finding, ()))
+    return [item for item in saved if is_occurrence_visible(state, item, client)]
+
+
+def is_finding_visible(state: CoordinatorState, finding: str, client: str | None) -> bool:
+    """Test whether `client` may see the saved `finding`."""
+    return client is None or bool(list_occurrences(state, finding, client))
+
+
+def is_report_visible(state: CoordinatorState, report: ReportAdded, client: str | None) -> bool:
+    """A report without any suspect names the clients that it concerns only in its message."""
+    if client is None:
+        return True
+    culprits = list_culprits(state, report.id, state.builds[report.build_set])
+    return client in (culprits or CLIENT_NAME.findall(report.message))
+
+
+def _is_item_visible(state: CoordinatorState, item: str, client: str) -> bool:
+    if not is_report_id(item):
+        return is_finding_visible(state, item, client)
+    reports = filter(None, (builds.reports.get(item) for builds in state.builds.values()))
+    return any(is_report_visible(state, report, client) for report in reports)
+
+
+def restrict_cause(cause: Cause, client: str | None) -> Cause:
+    """Return `cause` without what locates code in another build. An item can name several builds."""
+    if client is None:
+        return cause
+    summary, evidence = cause.summary, cause.evidence
+    if cause.locations and cause.locations[0].client != client:
+        summary = summary.partition(" (")[0]  # It ends with the first function, in parentheses.
+    return structs.replace(
+        cause,
+        summary=summary,
+        locations=tuple(item for item in cause.locations if item.client == client),
+        # A switch is an index of a branch, which anyone with the build can turn into a location.
+        evidence=evidence if evidence and evidence.client == client else None,
+        failure=cause.failure if client in cause.clients else "",
+    )
+
+
+def restrict_report(report: Report, client: str | None) -> Report:
+    """Return `report` with a restricted cause, and without the code path of another build."""
+    cause = report.cause and restrict_cause(report.cause, client)
+    code_path = report.code_path if client in (None, report.client) else None
+    return structs.replace(report, cause=cause, code_path=code_path)
+
+
+def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | None) -> Verdict:
+    """Return `verdict` without the details that could describe another client's bug."""
+    if client is None:
+        return verdict
+    owners = {item: names for item, names in verdict.owners.items() if _is_item_visible(state, item, client)}
+    return structs.replace(
+        verdict,
+        reasons=[_restrict_reason(state, reason, client) for reason in verdict.reasons],
+        findings=[item for item in verdict.findings if item in owners],
+        blocking_reports=[item for item in verdict.blocking_reports if item in owners],
+        owners=owners,
+        waivers=[_restrict_decision(state, waiver, client) for waiver in verdict.waivers],
+        closures=[_restrict_decision(state, closure, client) for closure in verdict.closures],
+        coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
+    )
+
+
+def _restrict_reason(state: CoordinatorState, reason: Reason, client: str) -> Reason:
+    if reason.item and reason.summary and _is_item_visible(state, reason.item, client):
+        return Reason(reason.code, reason.summary, item=reason.item, clients=reason.clients)
+    return Reason(reason.code, RESTRICTED_MESSAGE) if reason.subject else reason
+
+
+def _restrict_decision(state: CoordinatorState, decision: Decision, client: str) -> Decision:
+    """Every reader sees that a verdict has a waiver or a closure, but the details only for its own items."""
+    if _is_item_visible(state, decision.subject, client):
+        return decision
+    return structs.replace(
+        decision, id="restricted", subject="restricted", reason=RESTRICTED_MESSAGE, clients=(), keys=()
+    )
