@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.model import abi
 from forkhunt.model.blame import decide_blame
-from forkhunt.model.campaign import MIN_NODES
+from forkhunt.model.campaign import MIN_DAEMON_NODES, MIN_NODES
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
@@ -57,7 +57,9 @@ def _remove_unreached_rules(scenario: Scenario, result: RunResult) -> Scenario:
 
 def _create_default_scenario(protocol: Protocol, scenario: Scenario, *rules: Rule) -> Scenario:
     """Return a cluster with the default genesis: an odd one can leave a protocol without validators."""
-    clients = scenario.clients * math.ceil(MIN_NODES / len(scenario.clients))
+    # A description need not be valid for a cluster twice as large as its campaign's.
+    min_node_count = MIN_DAEMON_NODES if protocol.has_connections else MIN_NODES
+    clients = scenario.clients * math.ceil(min_node_count / len(scenario.clients))
     return create_scenario(
         protocol, clients, heights=scenario.heights, rules=rules, crash_model=scenario.crash_model
     )
