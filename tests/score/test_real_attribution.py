@@ -31,7 +31,7 @@ PANIC = create_result("panic at index 7")
         (PANIC, PASS, PASS, "saved"),
         (PASS._replace(divergences=("a fork",)), PASS, PASS, "saved"),
         (PANIC, SHIFTED_PASS, PASS, "saved"),
-        (PASS, PASS, PASS, "not reproduced"),
+        (PASS, PASS, PASS, "no safety symptom"),
         # The next release fixed this bug too, but it is not the one that the patch fixes.
         (PANIC, create_result("panic at index 8"), PASS, "other bug"),
         (PANIC, PASS, PANIC, "fails on the fixed release"),

@@ -22,7 +22,7 @@ from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
 
-Attribution = Literal["saved", "not reproduced", "other bug", "fails on the fixed release", "unconfirmed"]
+Attribution = Literal["saved", "no safety symptom", "other bug", "fails on the fixed release", "unconfirmed"]
 Runner = Callable[[Role, Scenario], RunResult]
 
 MAX_SEED_COUNT: Final = 48
@@ -72,7 +72,7 @@ def attribute_scenario(run: Runner, scenario: Scenario) -> Attribution:
     """Return "saved" if `scenario` shows the bug whose three builds `run` runs, and else why not."""
     affected = run("affected", scenario)
     if not (symptoms := list_symptoms(affected)):
-        return "not reproduced"
+        return "no safety symptom"
     patched = run("patched", scenario)
     if symptoms & list_symptoms(patched):
         return "other bug"
