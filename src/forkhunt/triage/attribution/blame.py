@@ -49,10 +49,12 @@ def _list_node_builds(hit: Hit, node: int) -> set[str]:
 
 
 def _list_contradictions(simulator: Simulator, hit: Hit) -> Iterator[set[str]]:
-    sides = hit.divergence.sides
-    nodes = {item.node for item in hit.result.contradictions if item.height == hit.divergence.height}
+    result, (height, sides) = hit.result, hit.divergence
+    nodes = {item.node for item in result.contradictions if item.height <= height}
+    nodes &= {node for side in sides for node in side.nodes}
     # If the other nodes diverge too, a correct node that restarts can have followed the other branch.
-    if sum(not nodes.issuperset(side.nodes) for side in sides) <= 1:
+    forks = (item for item in (*result.divergences, *result.over_budget_forks) if item.height <= height)
+    if all(sum(not nodes.issuperset(side.nodes) for side in fork.sides) <= 1 for fork in forks):
         yield from (_list_node_builds(hit, node) for node in sorted(nodes))
     if not is_fork(simulator.protocol, hit.divergence):
         # One decision has one value, so two nodes of one build contradict each other as well.
