@@ -16,6 +16,7 @@ protocol = "daemon"
 builds.old = { path = "old", runtime = "native" }
 builds.new = { path = "new", runtime = "native" }
 [daemon]
+directories = ["/data"]
 log.finalized = 'finalized height=(?P<height>\\d+) value=(?P<value>\\w+)'
 """
 SKEW = Skew(at=Match(time_ms=250), nodes=(0, 1), offset_ms=-86_400_000)
@@ -23,8 +24,14 @@ SKEW = Skew(at=Match(time_ms=250), nodes=(0, 1), offset_ms=-86_400_000)
 
 @pytest.mark.parametrize(
     ("macros", "description", "expected"),
-    [(["-DHALTS"], "", ("new", "old")), (["-DHALTS"], "allow_stalls = true", ()), ([], "", ())],
-    ids=["halt", "allowed", "waits_for_its_clock"],
+    [
+        (["-DHALTS"], "", ("new", "old")),
+        (["-DSTORES_HALT"], "", ("new", "old")),
+        (["-DHALTS"], "allow_stalls = true", ()),
+        ([], "", ()),
+        (["-DSLEEPS"], "", ()),
+    ],
+    ids=["halt", "stored_halt", "allowed", "waits_for_its_clock", "sleeps_for_the_skew"],
 )
 def test_halt_after_a_clock_skew_blocks_if_it_outlasts_the_skew(tmp_path, macros, description, expected):
     source = Path(__file__).with_name("fixes") / "clock_wait.c"

@@ -6,7 +6,7 @@ from msgspec import structs
 
 from forkhunt.files.build_settings import read_settings
 from forkhunt.model.blame import decide_blame
-from forkhunt.model.liveness import synchronize_clocks
+from forkhunt.model.liveness import has_wrong_clocks, list_synchronized_variants
 from forkhunt.model.protocol import Protocol, StalledState
 from forkhunt.model.scenario import (
     Corrupt,
@@ -156,9 +156,9 @@ def _list_variants_without_excuses(
 ) -> list[Scenario]:
     """Latency, wrong clocks, twins, injected votes or long faults can excuse a stall that outlasts them."""
     variants = [scenario]
-    if protocol.is_stall_allowed(scenario, state):
+    if has_wrong_clocks(scenario) and protocol.is_stall_allowed(scenario, state):
         quiet_ms = max(0, result.duration_ms - STALL_TIMEOUT_MS)
-        variants.append(synchronize_clocks(scenario, result.fired_rules, quiet_ms))
+        variants += list_synchronized_variants(scenario, result.fired_rules, quiet_ms)
     if _get_lowest_position(state)[1] >= tuning.FAILED_ROUND_COUNT:
         variants += (_shorten_faults(scenario, limit_ms) for limit_ms in tuning.SHORT_FAULT_LIMITS_MS)
         variants.append(remove_rule_types(scenario, *TRANSIENT_FAULTS, Isolate))
