@@ -1,6 +1,7 @@
 """The seeded bugs, and the releases that fix, keep or narrow each."""
 
-import difflib
+import shlex
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -8,6 +9,7 @@ from typing import Final, NamedTuple
 from forkhunt.builder.build import build_clients
 from forkhunt.builder.patches import NATIVE_BUG_PREFIX
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.builder.toolchains import run_with_toolchain
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.model.build import Build
 from forkhunt.model.scenario import Crash, Match, Scenario, Submit
@@ -44,13 +46,14 @@ _NARROWINGS: Final = {
     ],
 }
 
-_DAEMON_SOURCE: Final = "clients/hashicorp-raft/raftkv/main.go"
+_DAEMON_SOURCES: Final = CLIENTS_DIRECTORY / "hashicorp-raft/raftkv"
 _CORRECT_RELEASE, _PATCHED_RELEASE = "1.7.3", "1.8.0"
 _DAEMON_EDITS: Final = tuple(
     ("flag.Parse()\n", f"flag.Parse()\n\tconfig.HeartbeatTimeout = {timeout_ms} * time.Millisecond\n")
     for timeout_ms in (900, 800)
 )
-_DELETION: Final = Submit(at=Match(height=2), transaction="key=")
+# Only the leader accepts a command.
+_DELETIONS: Final = tuple(Submit(at=Match(height=2), node=node, transaction="key=") for node in range(3))
 # By name: a replacement in the daemon's source, the rules that show it, and its narrowed replacement.
 _DAEMON_BUGS: Final = {
     "restore-drops-hash": (
@@ -68,7 +71,7 @@ _DAEMON_BUGS: Final = {
     ),
     "deletion-changes-hash": (
         ("\t\tdelete(state.Values, key)\n", "\t\tdelete(state.Values, key)\n\t\tstate.Hash[0]++\n"),
-        (_DELETION,),
+        _DELETIONS,
         ("state.Hash[0]++", "state.Hash[0] += byte(state.Count % 2)"),
     ),
     "deletion-panics": (
@@ -76,7 +79,7 @@ _DAEMON_BUGS: Final = {
             "\t\tdelete(state.Values, key)\n",
             '\t\tif _, exists := state.Values[key]; !exists {\n\t\t\tpanic("no such key")\n\t\t}\n',
         ),
-        (_DELETION,),
+        _DELETIONS,
         ("; !exists {", "; !exists && state.Count%2 == 0 {"),
     ),
 }
@@ -100,9 +103,8 @@ class Subject(NamedTuple):
         changes = [] if bug_index is None else [self.bugs[bug_index]]
         if self.protocol == "daemon":
             replacements = [item for item in changes if isinstance(item, tuple)]
-            return _build_daemons(
-                directory, replacements + list(_DAEMON_EDITS[edit_index:][: edit_index is not None])
-            )
+            edits = [] if edit_index is None else [_DAEMON_EDITS[edit_index]]
+            return _build_daemons(directory, replacements + edits)
         patches = [_write_patch(directory, item) for item in changes if isinstance(item, str)]
         patches += (_INPUTS / f"{name}.patch" for name in (() if edit_index is None else _EDITS[edit_index]))
         return build_clients(directory, patches=patches).campaign_path
@@ -126,20 +128,18 @@ def _replace_text(text: str, old: str, new: str) -> str:
 
 
 def _build_daemons(directory: Path, replacements: Sequence[tuple[str, str]]) -> Path:
-    """Only the later release gets the `replacements`."""
-    source = edited = (CLIENTS_DIRECTORY.parent / _DAEMON_SOURCE).read_text()
+    """Only the later release gets the `replacements`. A recipe's patches apply only to the library."""
+    releases = _CORRECT_RELEASE, _PATCHED_RELEASE
+    result = build_clients(directory, releases=releases, protocol="hashicorp-raft", runtime="native")
+    sources = Path(shutil.copytree(_DAEMON_SOURCES, directory / "raftkv", dirs_exist_ok=True))
     for replacement in replacements:
-        edited = _replace_text(edited, *replacement)
-    lines = source.splitlines(keepends=True), edited.splitlines(keepends=True)
-    patch = "".join(difflib.unified_diff(*lines, f"a/{_DAEMON_SOURCE}", f"b/{_DAEMON_SOURCE}"))
-    options = {"protocol": "hashicorp-raft", "runtime": "native"}
-    result = build_clients(directory, releases=[_CORRECT_RELEASE, _PATCHED_RELEASE], **options)
-    if patch:
-        patches = [_write_patch(directory, patch)]
-        patched = build_clients(
-            directory / "patched", patches=patches, releases=[_PATCHED_RELEASE], **options
-        )
-        patched.builds[_PATCHED_RELEASE].path.replace(result.builds[_PATCHED_RELEASE].path)
+        (sources / "main.go").write_text(_replace_text((sources / "main.go").read_text(), *replacement))
+    output = shlex.quote(str(result.builds[_PATCHED_RELEASE].path))
+    command = (
+        f"go mod edit -require github.com/hashicorp/raft@v{_PATCHED_RELEASE}\n"
+        f"CGO_ENABLED=0 go build -mod=mod -trimpath -buildvcs=false -ldflags=-w -o {output} ."
+    )
+    run_with_toolchain("go", command, sources, {}, print).check_returncode()
     return result.campaign_path
 
 
@@ -147,12 +147,9 @@ def list_subjects() -> list[Subject]:
     """Return the seeded bugs of the daemon, which take longest, and then those of the WebAssembly clients."""
     subjects = []
     for name, (replacement, rules, narrowing) in _DAEMON_BUGS.items():
-        # The power loss must reach a majority that does not sync.
-        clients = (
-            _PATCHED_RELEASE,
-            _PATCHED_RELEASE if len(getattr(rules[0], "nodes", ())) > 1 else _CORRECT_RELEASE,
-            _CORRECT_RELEASE,
-        )
+        # After a power loss of all nodes, one that syncs would restore the log of the others.
+        is_power_loss = any(isinstance(rule, Crash) and len(rule.nodes) > 1 for rule in rules)
+        clients = (_PATCHED_RELEASE, *[_PATCHED_RELEASE if is_power_loss else _CORRECT_RELEASE] * 2)
         witness = Scenario(
             version=1,
             protocol="daemon",
