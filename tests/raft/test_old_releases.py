@@ -126,7 +126,7 @@ def test_releases_that_sync_differently_do_not_deviate_after_a_power_loss(build_
     assert run_with_shadows(simulator, scenario).deviations == ()
 
 
-def test_stored_contradiction_after_a_fork_does_not_delay_the_fix(load_release):
+def test_stored_contradiction_after_a_fork_needs_one_closure(load_release):
     """The first release of forkhunt stored such a report beside the finding."""
     old, fixed = load_release("raft-0.4.0").simulator, load_release()
     scenario = load_scenario(Path(__file__).with_name("contradiction-after-a-fork.toml"))
@@ -134,4 +134,6 @@ def test_stored_contradiction_after_a_fork_does_not_delay_the_fix(load_release):
     assert result.contradictions[0].height >= result.divergences[0].height
     report = Report("self_contradiction", "rust", "rust", "", encode_scenario(scenario), simulator_version=1)
     report = structs.replace(report, minimized_scenario=report.scenario)
-    assert verify_report(report, old.builds, fixed.simulator.builds, "raft").is_fixed
+    verify_report(report, old.builds, fixed.simulator.builds, "raft").assert_needs_one_closure(
+        "weak_evidence"
+    )

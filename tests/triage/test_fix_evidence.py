@@ -125,7 +125,9 @@ def test_timing_shift_is_no_fix_without_comparable_outputs(build_clients, load_e
     new = {name: rebuild_client(build) for name, build in builds.items()}
     assert not create_engine("raft", new).simulator.run(scenario).divergences
     result = verify_scenario(old, new, scenario, Cause("", "", ("rust",), is_fork=True))
-    assert result.reproduction or result.result.candidates
+    assert (
+        result.reproduction or result.result.candidates or result.get_clients("blocking_report") == ("rust",)
+    )
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from forkhunt.model.failures import LOGGED_FAILURE
 from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.fixes import RecordedRun, get_recorded_run
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.violation import Violation
 from forkhunt.observers.symptoms import find_symptom, is_fork, list_symptoms
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
@@ -54,6 +55,11 @@ class Form(ABC):
     def is_only_logged(self) -> bool:
         """Whether only a pattern of a daemon's description showed the item."""
         return False
+
+    @property
+    @abstractmethod
+    def has_broken_rule(self) -> bool:
+        """Whether a rule that a culprit breaks identifies the item. That is more specific than a symptom."""
 
     @property
     @abstractmethod
@@ -113,6 +119,10 @@ class FindingForm(Form):
         return not find_forking_clients(self.simulator, self.scenario)
 
     @property
+    def has_broken_rule(self) -> bool:
+        return bool(self._index_violations(self._original.result))
+
+    @property
     def has_mask(self) -> bool:
         return bool(self._mask)
 
@@ -121,9 +131,22 @@ class FindingForm(Form):
         symptom = list_symptoms(simulator.protocol, original.divergence)[0]
         divergence = find_symptom(simulator.protocol, result, original.divergence.height, symptom)
         # After an earlier divergence, another bug can explain all later ones.
-        if divergence is None or result.divergences[0].height < original.result.divergences[0].height:
-            return None
-        return OldHit(scenario, result, divergence)
+        if divergence and result.divergences[0].height >= original.result.divergences[0].height:
+            return OldHit(scenario, result, divergence)
+        # The broken rule is the bug itself, and only some timings turn it into a fork.
+        expected, actual = self._index_violations(original.result), self._index_violations(result)
+        if expected and expected.keys() <= actual.keys():
+            return OldHit(scenario, result, actual[min(expected)])
+        return None
+
+    def _index_violations(self, result: RunResult) -> dict[tuple[str, str, str], Violation]:
+        """Return the violations of the culprits at the height of the finding, by client, rule and variant."""
+        violations = result.list_violations(self._original.divergence.height)
+        return {
+            (item.client, item.rule, item.variant): item
+            for item in violations
+            if item.client in self.culprits
+        }
 
     def find_masked_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
         result, protocol = simulator.run(scenario), simulator.protocol
@@ -171,6 +194,10 @@ class ReportForm(Form):
     @property
     def is_only_logged(self) -> bool:
         return self._report.kind == "client_failure" and LOGGED_FAILURE in self._report.key
+
+    @property
+    def has_broken_rule(self) -> bool:
+        return self._report.kind in ("violation", "equivocation")
 
     @property
     def is_comparative(self) -> bool:

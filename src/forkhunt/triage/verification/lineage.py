@@ -3,7 +3,8 @@
 import hashlib
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
-from typing import NamedTuple
+from itertools import islice, permutations
+from typing import Final, NamedTuple
 
 import msgspec
 
@@ -11,7 +12,10 @@ from forkhunt.files.build_settings import split_build
 from forkhunt.model.build import Build
 from forkhunt.model.settings import BuildSettings, parse_release
 from forkhunt.model.upgrades import Upgrade
-from forkhunt.triage.verification.binding import Binding, complete_binding, list_bindings
+from forkhunt.triage.verification.binding import Binding, complete_binding
+
+# All orders of four clients.
+_MAX_RENAMING_COUNT: Final = 24
 
 
 class Release(NamedTuple):
@@ -71,9 +75,6 @@ class Lineage:
         self.old, self.new = _read_releases(old_builds), _read_releases(new_builds)
         self.old_upgrades, self.new_upgrades = map(_list_declared_upgrades, (self.old, self.new))
         self.old_digests = {name: build.digest for name, build in old_builds.items()}
-        self.all_bindings = list_bindings(
-            self.old_digests, {name: build.digest for name, build in new_builds.items()}
-        )
         # No client name has a space.
         links = (
             {release.client, f"file {release.file_digest}"}
@@ -140,6 +141,15 @@ class Lineage:
         main = self.get_main_binding()
         bindings = [main, *(main | {old: new} for old in suspects for new in self.list_successors(old))]
         return [binding for index, binding in enumerate(bindings) if binding not in bindings[:index]]
+
+    def list_renamings(self) -> list[Binding]:
+        """Return the bindings in which new clients replace the absent ones, in any order."""
+        main, absent = (
+            self.get_main_binding(),
+            [name for name in self.old if not self.list_declared_successors(name)],
+        )
+        orders = permutations(self.list_successors(absent[0]), len(absent)) if absent else ()
+        return [main | dict(zip(absent, order, strict=True)) for order in islice(orders, _MAX_RENAMING_COUNT)]
 
     def _get_family(self, release: Release) -> str:
         return self._families[release.client]

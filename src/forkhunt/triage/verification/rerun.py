@@ -36,7 +36,12 @@ def bind_all_roles(
     bindings = list_bindings(old_digests, simulator.digests)
     if lineage:
         upgrade_bindings = UpgradeBinder(simulator, lineage).list_bindings(scenario)
-        bindings = [*lineage.list_bindings(lineage.old), *bindings, *upgrade_bindings]
+        bindings = [
+            *lineage.list_bindings(lineage.old),
+            *lineage.list_renamings(),
+            *bindings,
+            *upgrade_bindings,
+        ]
     return bind_scenario(simulator, old_digests, scenario, bindings)
 
 

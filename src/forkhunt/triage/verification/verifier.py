@@ -146,7 +146,8 @@ class _Verification:
         results = list(self._run_trials(trials))
         hits = [result for result in results if result.is_hit]
         missed = [result.missed_inputs for result in hits if result.missed_inputs]
-        if len(hits) >= tuning.MIN_TIMING_HIT_COUNT and 2 * len(missed) <= len(hits):
+        min_count = tuning.CONCLUSIVE_HIT_COUNT if form.has_broken_rule else tuning.MIN_TIMING_HIT_COUNT
+        if len(hits) >= min_count and 2 * len(missed) <= len(hits):
             return FixEvidence("timing_independent", len(hits), len(results))
         if recorded.has_same_events:
             return FixEvidence("same_events")
