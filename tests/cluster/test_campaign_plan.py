@@ -245,6 +245,22 @@ def test_engine_error_that_a_quota_caused_names_the_directory(tmp_path, monkeypa
     assert JobRunner(fake_engine.FACTORY).run_job(job) == expected
 
 
+@pytest.mark.parametrize(
+    ("unfired_count", "minimum", "is_clean"), [(7, 1, True), (8, 1, False), (8, 0, True)]
+)
+def test_a_campaign_whose_faults_rarely_fire_is_not_clean(unfired_count, minimum, is_clean):
+    spec = api.CampaignSpec(api.BuildSet("fake", 1, {}), gate=GateOptions(min_fired_faults=minimum))
+    state = CoordinatorState()
+    apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
+    apply_record(state, (1, 1), records.CampaignClosed("campaign", "stopped", 1.0))
+    campaign, statistics = state.campaigns["campaign"], fake_engine.create_statistics(10)
+    campaign.statistics = msgspec.structs.replace(statistics, unfired_scenario_count=unfired_count)
+    verdict = gate.evaluate_gate(state, campaign)
+    assert verdict.verdict == ("clean" if is_clean else "incomplete")
+    messages = [reason.message for reason in verdict.reasons]
+    assert messages == ["scenarios in which none of the faults fired: 8 of 10"] * (not is_clean)
+
+
 def test_transactions_are_no_faults(cluster, worker):
     campaign = cluster.start_campaign(gate=GateOptions(min_fired_faults=3))
     statistics = msgspec.structs.replace(

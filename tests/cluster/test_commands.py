@@ -26,7 +26,7 @@ from forkhunt.cluster.api import ReportSummary
 from forkhunt.cluster.config import Cluster
 from forkhunt.files.bundle import read_bundle
 from forkhunt.files.loading import load_campaign
-from forkhunt.model.work import Strategy
+from forkhunt.model.work import Statistics, Strategy
 
 ENGINE_OPTIONS = ["--jobs", "2", "--engine", fake_engine.FACTORY]
 
@@ -195,6 +195,13 @@ def test_totals_count_the_listed_reports_although_no_counted_scenario_stalled(cl
             "0 scenarios, 0 deliveries, 1.0 s, 1.0 CPU seconds",
             "Reports on these builds: 1 lag, 1 stall",
         ]
+
+
+def test_totals_show_the_faults_that_did_not_fire(cluster):
+    status = cluster.admin.get_campaign(cluster.start_campaign(scenario_limit=4))
+    status.statistics = Statistics(3, fired_counts={"crash": 1, "submit": 5}, unfired_counts={"drop": 2})
+    text = format_result(CampaignResult(status, [], [], {}, 1, 1))
+    assert text.startswith("3 scenarios, 2 of 3 faults unfired, 0 deliveries")
 
 
 def test_run_lists_blocking_reports_apart_from_the_stalls_of_the_protocol(cluster):

@@ -51,8 +51,11 @@ def format_totals(result: CampaignResult) -> list[str]:
     statistics = result.status.statistics
     # The counters of `statistics` omit small clusters, triage and other campaigns, which give reports too.
     counts = sorted(Counter(report.kind for report in result.reports).items())
+    unfired_count = sum(statistics.unfired_counts.values())
+    fault_count = unfired_count + sum(statistics.get_fault_counts().values())
+    unfired = f"{unfired_count:,} of {fault_count:,} faults unfired, " * bool(unfired_count)
     return [
-        f"{statistics.scenario_count:,} scenarios, {statistics.delivery_count:,} deliveries, "
+        f"{statistics.scenario_count:,} scenarios, {unfired}{statistics.delivery_count:,} deliveries, "
         f"{result.wall_seconds:.1f} s, {result.cpu_seconds:.1f} CPU seconds",
         f"Reports on these builds: {', '.join(f'{count:,} {kind}' for kind, count in counts) or 'none'}",
     ]

@@ -138,6 +138,8 @@ def format_markdown(report: GateReport) -> str:
     if status:
         fired_counts = sorted(status.statistics.get_fault_counts().items(), key=lambda item: -item[1])
         blocks += _format_table("Faults that fired", ["Action", "Count"], fired_counts)
+        unfired_counts = sorted(status.statistics.unfired_counts.items(), key=lambda item: -item[1])
+        blocks += _format_table("Faults that did not fire", ["Action", "Count"], unfired_counts)
     return "\n\n".join(blocks) + "\n"
 
 

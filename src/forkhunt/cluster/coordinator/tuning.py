@@ -175,3 +175,5 @@ MAX_SEPARATE_WAIVERS: Final = 3
 MAX_UNEXPLAINED_REPORTS: Final = 8
 # The same for a symptom that blocks only through `blocking_reports`. Its reports cost no minimization.
 MAX_UNMINIMIZED_REPORTS: Final = 256
+# If no fault fires in a larger share of its scenarios, a campaign has hardly tested any fault.
+MAX_UNFIRED_SCENARIO_SHARE: Final = 0.75

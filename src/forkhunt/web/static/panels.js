@@ -69,6 +69,8 @@ export function renderFaults({ spec, statistics }) {
     "faults",
     createElement("h2", "Faults that fired"),
     createBarList(faults, "No fault has fired."),
+    createElement("h2", "Faults that did not fire"),
+    createBarList(Object.entries(statistics.unfired_counts ?? {}), "None."),
     createElement("h2", "Heights compared with another build"),
     createBarList(Object.keys(spec.build_set.builds).map((client) => [client, compared.get(client) ?? 0])),
     createElement("h2", "Scenarios by size"),

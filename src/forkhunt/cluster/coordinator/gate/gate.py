@@ -8,6 +8,7 @@ from itertools import groupby, islice
 from typing import Final
 
 from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
 from forkhunt.cluster.coordinator.gate.reports import (
     count_reports,
@@ -202,6 +203,11 @@ def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
     for description, (count, minimum) in counts.items():
         if count < minimum:
             yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")
+    unfired_count, scenario_count = statistics.unfired_scenario_count, statistics.scenario_count
+    if gate.min_fired_faults and unfired_count > tuning.MAX_UNFIRED_SCENARIO_SHARE * scenario_count:
+        yield Reason(
+            "minimum", f"scenarios in which none of the faults fired: {unfired_count} of {scenario_count}"
+        )
 
 
 def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
