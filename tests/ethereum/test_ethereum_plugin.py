@@ -76,6 +76,6 @@ def test_simplification_lowers_the_validator_count_and_keeps_the_proposers():
     genesis = EthereumGenesis(variant=1, validator_count=500, randao_seed=7)
     variants = PROTOCOL.simplify_payloads(create_scenario(PROTOCOL, ["prysm"] * 4, genesis=genesis))
     assert [variant.genesis for variant in variants] == [
-        EthereumGenesis(1, 64, 7),
-        EthereumGenesis(0, 500, 7),
+        EthereumGenesis(variant=1, validator_count=64, randao_seed=7),
+        EthereumGenesis(variant=0, validator_count=500, randao_seed=7),
     ]
