@@ -153,8 +153,20 @@ def test_lost_write_is_minimized_explained_and_fixed(store, tmp_path, capsys):
     run_command(["explain", str(minimized)])
     explanation = capsys.readouterr().out
     assert "hand node 0 the request put" in explanation
-    assert "crashes" in explanation
+    assert "power loss at 400 ms" in explanation
+    assert "logs reply.put status 201" in explanation
     assert "acknowledged put key='k0'" in " ".join(explanation.split())
-    for campaign, is_fixed in (fixed, True), (unfixed, False):
-        run_command(["replay", str(minimized), "--builds", str(campaign)])
-        assert ("Fixed." in capsys.readouterr().out) == is_fixed
+    for campaign, expected_code in (fixed, 0), (unfixed, 1):
+        assert (
+            run_command(["replay", str(minimized), "--builds", str(campaign), "--expect", "fixed"])
+            == expected_code
+        )
+    # The bug is still there, but the write is refused, or its check gets no answer.
+    for old, new, event in (
+        ("/$key?", "/v2/$key?", "reply.put"),
+        ('80, path = "/$key" }', '79, path = "/$key" }', "check.put"),
+    ):
+        moved = store.write_campaign("-no-sync", replace=(old, new))
+        capsys.readouterr()
+        assert run_command(["replay", str(minimized), "--builds", str(moved), "--expect", "fixed"]) != 0
+        assert event in capsys.readouterr().out

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from forkhunt.explain.steps import RecordDecoder
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
-from forkhunt.model.violation import FINALIZE_QUORUM, Violation
+from forkhunt.model.violation import FINALIZE_QUORUM, LOST_WRITE, Violation
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.result import ClientFailure
@@ -41,6 +41,8 @@ def find_faulty_step(simulator: Simulator, decoder: RecordDecoder, evidence: Evi
     match evidence:
         case ClientFailure():
             return next((FaultyStep(step) for step in steps if step.has_failed), None)
+        case Violation(rule=rule) if rule == LOST_WRITE:
+            return None  # No single step shows where a write was lost.
         case Violation():
             earlier_steps = [step for step in steps if step.step_index <= evidence.step_index]
             return _locate_violation(decoder, earlier_steps, evidence) if earlier_steps else None

@@ -8,7 +8,7 @@ from forkhunt.explain.faulty_step import Evidence, FaultyStep
 from forkhunt.explain.timeline import TimelineEvent
 from forkhunt.model import abi
 from forkhunt.model.behavior import Deviation
-from forkhunt.model.violation import LOST_WRITE, NO_HEIGHT, Violation
+from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.observers.symptoms import is_fork
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.oracle import Divergence, Finalization
@@ -48,9 +48,6 @@ def choose_focus(
         if height == NO_HEIGHT:
             height = _find_working_height(simulator, opened, violation.node, violation.time_ms)
             first_height = max(1, min(height, last_height or height) - 1)
-        elif violation.rule == LOST_WRITE:
-            # The fault is somewhere between the acknowledgment and the check.
-            last_height = _find_working_height(simulator, opened, violation.node, violation.time_ms)
         heights = range(first_height, max(height, last_height) + 1)
         return Focus(violation.node, violation.time_ms, heights, violation)
     if deviation is not None:

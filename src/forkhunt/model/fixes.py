@@ -11,7 +11,7 @@ FixReasonCode = Literal[
     "same_cause", "divergence", "blocking_report", "rejected", "unreproduced", "unchanged_culprit",
     "no_successor", "shadow_dispute", "substitution", "missing_sanitizer", "missed_nodes", "tie",
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
-    "timeout", "repeated_output", "same_symptom",
+    "timeout", "repeated_output", "same_symptom", "missed_request",
 ]  # fmt: skip
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]
 

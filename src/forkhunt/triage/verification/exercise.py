@@ -11,12 +11,13 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.events import DaemonEvent
+from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, DaemonEvent
 from forkhunt.model.fixes import FixReason
 from forkhunt.model.protocol import Protocol
+from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.segment import RESULTS_SEPARATOR
-from forkhunt.model.violation import Violation
+from forkhunt.model.violation import LOST_WRITE, Violation
 from forkhunt.observers.symptoms import is_fork
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
@@ -89,6 +90,20 @@ def _has_votes(old: OldHit, violation: Violation, new: ObservedRun) -> bool:
     return all(name in logged for name in names if _VOTE_EVENT.fullmatch(name))
 
 
+def _find_missed_request(old: OldHit, new: ObservedRun) -> str | None:
+    """Return an event that only `old` has: the reply to a rule's request, or the check of its lost write."""
+    requests = filter(None, map(get_request, old.scenario.rules))
+    replies = {REPLY_PREFIX + request.request for request in requests}
+    has_loss = isinstance(old.evidence, Violation) and old.evidence.rule == LOST_WRITE
+    names = {
+        event.name
+        for event in old.result.events
+        if event.name in replies or (has_loss and event.name.startswith(CHECK_PREFIX))
+    }
+    # A missing reply explains a missing check, and sorts after it.
+    return max(names - {event.name for event in new.result.events}, default=None)
+
+
 def _list_expected_heights(protocol: Protocol, old: OldHit) -> dict[int, int]:
     """Return, by node, the height that it must reach to be past the bug."""
     # A run ends at `heights`, although nodes can go on while others lag.
@@ -118,6 +133,8 @@ def list_missed_inputs(
     old_clients = {old.scenario.clients[node] for node in old.result.accepting_nodes}
     if old_clients - {old.scenario.clients[node] for node in new.result.accepting_nodes}:
         reasons.append(FixReason("missed_transactions", clients))
+    if event := _find_missed_request(old, new):
+        reasons.append(FixReason("missed_request", clients, fields=(("event", event),)))
     if isinstance(old.evidence, Violation) and not _has_votes(old, old.evidence, new):
         reasons.append(FixReason("missed_votes", clients))
     if isinstance(old.evidence, Divergence) and not missed:
