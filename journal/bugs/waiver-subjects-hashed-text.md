@@ -20,3 +20,6 @@ If waivers covered every reason of the latest release that had any, they cover t
 that was saved later. `tests/cluster/test_stored_waivers.py` restores a backup that each of these commits wrote.
 
 An item that the old test called `fixed`, and the new one calls `inconclusive`, has no waiver. It needs one closure.
+
+The real data directory of 7df98ba showed a second way to lose a waiver. The repeated checks found a stored deviation again, now as a tie and with a longer message, so it
+got a new id. An occurrence with the fingerprint of an old report is now that report, and any other tie is compared with the old report of its symptom.

@@ -31,6 +31,9 @@ RECORD_VERSION: Final = 1
 # earlier `check_version` then run again, as do the reports that did not block
 # (coordinator/state/migrations.py).
 CHECK_VERSION: Final = 5
+# Before this version, reruns tested the fixes of reports and stored their reasons as text, a majority named
+# the client of a report, and the waiver of a failure covered other scenarios.
+FIRST_CLOSURE_CHECK_VERSION: Final = 5
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
@@ -297,6 +300,11 @@ class ReportAdded(BaseRecord):
     failure_frames: tuple[str, ...] = ()
     other_count: int = 0
     check_version: int = 0
+
+    @property
+    def is_legacy(self) -> bool:
+        """Whether it precedes `FIRST_CLOSURE_CHECK_VERSION`. Its waiver keeps the meaning that it had."""
+        return self.check_version < FIRST_CLOSURE_CHECK_VERSION
 
 
 class ReportMinimized(BaseRecord):

@@ -174,6 +174,12 @@ def _group_by_symptom(state: CoordinatorState, campaign: CampaignState) -> list[
         key=lambda item: (item is not current, item.digest_key != current.digest_key, item.id),
     ):
         digests = _get_digests(builds)
+        # A tie joins the report that a majority had named, so that a stored waiver can cover it.
+        legacy_clients = {
+            get_symptom(item): item.client
+            for item in sorted(builds.reports.values(), key=lambda item: item.id)
+            if item.is_legacy and item.client
+        }
         for report in sorted(
             builds.reports.values(), key=lambda item: (item.is_variant, item.report, item.id)
         ):
@@ -185,5 +191,7 @@ def _group_by_symptom(state: CoordinatorState, campaign: CampaignState) -> list[
                 digest = digests.get(client or "")
                 message = builds.minimized_messages.get(report.id) or report.message
                 item = ApplicableReport(report, names[digest] if digest else client, is_blocking, message)
+                if client is None and not report.is_legacy:
+                    digest = digests.get(legacy_clients.get(get_symptom(report), ""))
                 groups.setdefault((report.kind, report.key, digest, report.is_blocking), []).append(item)
     return list(groups.values())

@@ -39,6 +39,11 @@ def append_report(
     similar = [
         item for item in stored if (item.failure_frames, item.is_blocking) == (frames, report.is_blocking)
     ]
+    # Outdated checks run again, and this release words and blames the same occurrence differently.
+    if not report.other_scenarios and any(
+        item.is_legacy and item.fingerprint == fingerprint for item in similar
+    ):
+        return True
     is_submitted = isinstance(task, ScenarioTask) or (
         isinstance(task, RerunTask) and task.batch_kind == "submitted"
     )

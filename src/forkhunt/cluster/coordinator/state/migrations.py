@@ -1,7 +1,5 @@
 """Applies the old records whose conversion needs the coordinator's state (docs/formats.md)."""
 
-from typing import Final
-
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator.state import rechecks, report_records, reruns
@@ -9,9 +7,6 @@ from forkhunt.cluster.coordinator.state.fix_state import LegacyRecheck
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import ScenarioTask
-
-# Before this `check_version`, reruns tested the fixes of reports, and reasons were stored as text.
-_FIRST_CODED_CHECK_VERSION: Final = 5
 
 
 def apply_legacy_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> bool:
@@ -81,7 +76,7 @@ def _index_legacy_report(
         if isinstance(record, records.ReportAdded)
         else state.builds[record.build_set].reports[record.id]
     )
-    if added.check_version >= _FIRST_CODED_CHECK_VERSION or not (is_original or record.is_kept):
+    if not added.is_legacy or not (is_original or record.is_kept):
         return
     is_shared = not is_original or (added.is_kept and (added.is_blocking or not added.fingerprint))
     kind, key = (

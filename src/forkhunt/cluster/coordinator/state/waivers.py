@@ -1,7 +1,7 @@
 """Which reports of one symptom a waiver covers. An error here gives `clean`, so doubt means no."""
 
 from collections.abc import Sequence
-from typing import Final, Literal, get_args
+from typing import Literal, get_args
 
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import ReportAdded
@@ -10,8 +10,6 @@ from forkhunt.model.finding import ReportForm
 # "unknown": the evidence neither ties a report to a waived cause, nor shows that it has another.
 # "similar": a failure has all the evidence of a waived one, as another bug in the same code would.
 Coverage = Literal["covered", "similar", "unknown", "different"]
-# The waivers of earlier failures keep covering the similar ones.
-_FIRST_STRICT_CHECK_VERSION: Final = 5
 
 
 def classify_report(state: CoordinatorState, report: ReportAdded, waived: Sequence[ReportAdded]) -> Coverage:
@@ -42,7 +40,7 @@ def _compare_reports(state: CoordinatorState, report: ReportAdded, waived: Repor
     # Every bug that one assertion detects has its backtrace and its switch.
     if not has_equal_code(form, waived_form):
         return "unknown"
-    return "covered" if report.check_version < _FIRST_STRICT_CHECK_VERSION else "similar"
+    return "covered" if report.is_legacy else "similar"
 
 
 def _compare_evidence(
