@@ -43,7 +43,7 @@ def flip_bit(path):
 
 def test_damaged_build_is_no_rejected_scenario(load_private_engine):
     engine = load_private_engine("search/patches/memory-errors.patch")
-    request = RerunRequest((encode_scenario(MEMORY_ERROR),), engine.simulator.digests, event_budget=0)
+    request = RerunRequest((encode_scenario(MEMORY_ERROR),), engine.simulator.digests)
     flip_bit(path := engine.simulator.builds["c"].path)
     with pytest.raises(HostError, match=f"{path}: its SHA-256"):
         engine.rerun(request)

@@ -98,7 +98,7 @@ def test_rerun_upgrades_only_between_the_same_names_or_as_declared(
         Simulator, "create_run", lambda self, item: scenarios.append(item) or create_run(self, item)
     )
     digests = {"c-1": "1", "c-2": "2", "go": builds["go"].digest}
-    engine.rerun(RerunRequest((encode_scenario(UPGRADING),), digests, event_budget=500_000))
+    engine.rerun(RerunRequest((encode_scenario(UPGRADING),), digests))
     assert list_pairs(scenarios) == expected
 
 

@@ -2,9 +2,10 @@
 
 from pathlib import Path
 
+from fix_harness import verify_report
 from msgspec import structs
 
-from forkhunt.files.loading import load_scenario
+from forkhunt.files.loading import load_build, load_scenario
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RerunRequest
@@ -27,7 +28,7 @@ def test_panic_at_a_byzantine_quorum_blocks_only_in_a_submitted_scenario(build_c
     assert not any(report.is_blocking for report in engine.rerun(request).reports)
     for result in (
         engine.run_scenarios(request.scenarios, ()),
-        engine.rerun(structs.replace(request, has_shadows=True)),
+        engine.rerun(structs.replace(request, has_shadows=True, is_submitted=True)),
     ):
         assert ("client_failure", "cometbft") in {(report.kind, report.client) for report in result.reports}
 
@@ -39,3 +40,18 @@ def test_failure_that_needs_no_byzantine_quorum_blocks_beside_one(build_clients,
     monkeypatch.setattr(type(simulator.protocol), "has_comparable_outputs", False)
     scenario = Scenario(version=1, protocol="nerova", clients=("c", "go"), stakes=(1, 9), byzantine=(1,))
     assert list_experiment_failures(simulator, scenario) == ["c"]
+
+
+def test_panic_that_only_a_submitted_scenario_reports_is_not_fixed_by_a_rebuild(
+    build_clients, load_engine, tmp_path
+):
+    engine = load_engine(build_clients(protocol="tendermint"))
+    scenario, old = (
+        load_scenario(TESTS / "tendermint/scenarios/quorum-for-invalid-block.json"),
+        engine.simulator.builds,
+    )
+    reports = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    report = next(item for item in reports if (item.kind, item.client) == ("client_failure", "cometbft"))
+    (path := tmp_path / "rebuilt.wasm").write_bytes(old["cometbft"].path.read_bytes() + b"\0\2\1x")
+    result = verify_report(report, old, {**old, "cometbft": load_build(path)}, "tendermint")
+    assert result.codes == ["same_symptom"]

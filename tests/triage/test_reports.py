@@ -160,7 +160,7 @@ def test_build_that_only_writes_its_disk_differently_is_not_reported(load_patche
 def test_rerun_finds_a_deviation_of_a_renamed_and_rebuilt_client(load_patched):
     scenario = structs.replace(WRONG_PARENT, clients=("go", "old-c", "rust", "old-c") * 2)
     digests = {"go": "1", "old-c": "2", "rust": "3"}
-    request = RerunRequest((encode_scenario(scenario),), digests, has_shadows=True)
+    request = RerunRequest((encode_scenario(scenario),), digests, has_shadows=True, is_submitted=True)
     reports = load_patched("parent-unchecked").rerun(request).reports
     assert {(report.kind, *report.symptom.subjects) for report in reports} >= {("deviation", "c")}
 
@@ -181,13 +181,10 @@ def test_explain_shows_the_first_difference_of_a_deviation_report(load_patched, 
     assert re.search(r"\n +c +sends h2 r0 prevote.*\n +go, rust +sends h2 r0 prevote.*nil", output), output
 
 
-@pytest.mark.parametrize("event_budget", [0, 10_000])
-def test_rerun_counts_a_rejected_scenario_and_runs_the_others(load_patched, event_budget, caplog):
+def test_rerun_counts_a_rejected_scenario_and_runs_the_others(load_patched, caplog):
     engine = load_patched("trap-at-height-2")
     rejected = encode_scenario(structs.replace(PLAIN, genesis={"removed_key": 1}))
-    request = RerunRequest(
-        (rejected, encode_scenario(PLAIN)), engine.simulator.digests, event_budget=event_budget
-    )
+    request = RerunRequest((rejected, encode_scenario(PLAIN)), engine.simulator.digests)
     result = engine.rerun(request)
     assert result.statistics.rejected_scenario_count == 1
     assert "client_failure" in {report.kind for report in result.reports}

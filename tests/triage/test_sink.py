@@ -165,7 +165,6 @@ def test_every_task_of_the_engine_publishes_each_of_its_runs(diverging, load_pat
         "run_scenarios": [[encoded], [cause]],
         "analyze": [candidate, ()],
         "confirm": [candidate, 2],
-        "recheck": [work.RecheckRequest(cause, (candidate,), 1, 10_000), builds],
         "verify": [work.VerifyRequest(FixTarget(cause, (candidate,)), 1, 10_000), builds],
         "rerun": [work.RerunRequest((encoded,), engine.simulator.digests)],
         "minimize_report": [alone.reports[0]],

@@ -1,5 +1,6 @@
 """The wording of the result of a test of a fix. Only codes are stored, so these texts can change."""
 
+from collections import defaultdict
 from typing import Final
 
 from msgspec import structs
@@ -58,9 +59,9 @@ def format_fix_reason(reason: FixReason) -> str:
     fields = {
         key: format_indexes(value) if isinstance(value, tuple) else value for key, value in reason.fields
     }
-    return _REASONS[reason.code].format_map(
-        fields | {"clients": " and ".join(reason.clients) or "all builds"}
-    )
+    fields["clients"] = " and ".join(reason.clients) or "all builds"
+    # A stored reason can lack a field that a later wording uses.
+    return _REASONS[reason.code].format_map(defaultdict(lambda: "?", fields))
 
 
 def format_fix_evidence(evidence: FixEvidence) -> str:

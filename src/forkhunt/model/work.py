@@ -223,30 +223,6 @@ class Confirmation(Record):
     report: Report | None = None
 
 
-class RecheckRequest(Record):
-    """Runs a finding's `forms`, saved on other builds, then searches around them for `event_budget`."""
-
-    cause: Cause
-    forms: tuple[Reproduction, ...]
-    seed: int
-    event_budget: int
-
-
-class RecheckResult(Record):
-    """`reproduction` is set if the cause is still there; `candidates` have other causes.
-
-    With a `reproduction`, `cause` is the request's, in this build set's client names. Without one, the
-    finding is fixed only if `inconclusive_reasons` is empty.
-    """
-
-    statistics: Statistics
-    reproduction: Reproduction | None = None
-    candidates: tuple[Reproduction, ...] = ()
-    reports: tuple[Report, ...] = ()
-    cause: Cause | None = None
-    inconclusive_reasons: tuple[str, ...] = ()
-
-
 class VerifyRequest(Record):
     """Tests whether `target`, which was saved on other builds, is fixed.
 
@@ -279,18 +255,16 @@ class VerifyResult(Record):
 class RerunRequest(Record):
     """Runs `scenarios` that first ran on other builds, whose `digests` are by client name.
 
-    Each also runs with shadows. `has_shadows` marks submitted scenarios and those of reports, and a report
-    gets a search around its scenarios for `event_budget`. Such `reports` also run on their `old_builds`.
+    The first variant of each also runs with shadows, and with `has_shadows` all do. A scenario that
+    `is_submitted` must not fail even outside the fault model. `old_builds` declare their clients.
     """
 
     scenarios: tuple[bytes, ...]
     digests: dict[str, str]
-    seed: int = 0
-    event_budget: int = 0
     has_shadows: bool = False
+    is_submitted: bool = False
     known: tuple[Cause, ...] = ()
     known_reports: tuple[KnownReport, ...] = ()
-    reports: tuple[Report, ...] = ()
     old_builds: dict[str, Build] = {}
 
 
@@ -298,7 +272,6 @@ class Observations(Record):
     """What the runs of a task showed besides its result.
 
     `hit_scenarios` showed a problem that no candidate or report has. Other builds rerun them.
-    `inconclusive_reasons` say why a report that a rerun did not show again is still not fixed.
     `untested_counts` has, for identities of reports, the occurrences that were neither tested nor stored.
     """
 
@@ -306,7 +279,6 @@ class Observations(Record):
     duplicates: tuple[DuplicateHits, ...] = ()
     reports: tuple[Report, ...] = ()
     hit_scenarios: tuple[bytes, ...] = ()
-    inconclusive_reasons: tuple[str, ...] = ()
     untested_counts: tuple[tuple[KnownReport, int], ...] = ()
 
     def __add__(self, other: "Observations") -> "Observations":
@@ -341,9 +313,6 @@ class Engine(typing.Protocol):
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> Confirmation:
         """Replay `reproduction`. The caller provides the fresh process."""
-
-    def recheck(self, request: RecheckRequest, old_builds: Mapping[str, Build]) -> RecheckResult:
-        """Test whether a finding that was saved on `old_builds` is fixed on these builds."""
 
     def verify(self, request: VerifyRequest, old_builds: Mapping[str, Build]) -> VerifyResult:
         """Test whether a finding or report that was saved on `old_builds` is fixed on these builds."""

@@ -174,8 +174,7 @@ def _call_engine(
             rerun = RerunRequest(
                 scenarios=tuple(dict.fromkeys(scenarios)),
                 digests=job.old_digests,
-                seed=derive_seed(task.id),
-                event_budget=int(task.batch_kind == "report"),
+                is_submitted=task.batch_kind == "submitted",
                 has_shadows=task.batch_kind not in tasks.HIT_KINDS,
                 known=known,
                 known_reports=known_reports,

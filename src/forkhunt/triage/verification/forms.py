@@ -25,6 +25,7 @@ from forkhunt.triage.causes.masks import MaskedRunner
 from forkhunt.triage.detection.reports import (
     STALL_KINDS,
     find_report_evidence,
+    identify_failure,
     list_evident_reports,
     list_stall_references,
     run_report_scenario,
@@ -237,8 +238,11 @@ class ReportForm(Form):
         report = self._report
         if report.kind == "nondeterminism":
             return simulator.run(scenario).trace_digest != result.trace_digest
-        if report.kind == "slow_step":
-            return bool(result.failures)
+        if report.kind in ("client_failure", "slow_step"):
+            # Outside the fault model, a sink reports only the failures of a submitted scenario.
+            return any(
+                identify_failure(item).symptom.label == report.symptom.label for item in result.failures
+            )
         if report.kind not in STALL_KINDS or not is_stalled(result):
             return False
         # A partial fix can make a stall too rare to attribute. Correct builds stall where references do.

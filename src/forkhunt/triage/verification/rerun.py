@@ -49,7 +49,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     """Run the scenarios of `request` under each binding. One that the plug-in rejects is only counted."""
     simulator = builder.simulator
     lineage = Lineage(request.old_builds, simulator.builds) if request.old_builds else None
-    builder.sink.has_submitted_scenarios = request.has_shadows and not request.event_budget
+    builder.sink.has_submitted_scenarios = request.is_submitted
     seen: set[Scenario] = set()
     for encoded in request.scenarios:
         if request.has_shadows:
