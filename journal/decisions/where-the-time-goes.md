@@ -1,4 +1,4 @@
-# Where a campaign's time goes on 1,000 machines
+# Where a campaign's time goes on a real fleet
 
 Date: 2027-01-10
 
@@ -7,4 +7,66 @@ Date: 2027-01-10
 The brief's campaign runs on 1,000 machines. On 32 cores, only simulated workers reach that number. They have no compilation, no build
 downloads, no network and no real triage, and an earlier run with 100 to 493 real workers had slow coordinators that nobody explained.
 So one machine cannot say how long a real campaign takes on a real fleet beside its limit, which phase has the long tail, and what the
-workers wait for. That decides what to make faster first. The run needs 1,000 machines, but only one core on each, and a few minutes.
+workers wait for. That decides what to make faster first.
+
+## The run
+
+**1,000 machines were refused, and 500 were the most available.** They were 493 workers of one core, three storage nodes of two cores,
+three coordinators of four, and one client. All were AMD EPYC virtual machines whose speed can differ by a factor of two, with 2 ms round trips
+through tunnels that use their cores. The source was a0901964, before the new test of a fix. Each campaign ran once.
+
+The main job is a release and its fix. The *candidate* has three seeded bugs and a duration of 90 s. The *fix* has the correct builds and 120 s,
+and must also recheck the candidate's findings and rerun its 21,583 hits. Workers had never seen the builds.
+`benchmarks/fleet_timeline.py record` scraped every node each 8 s, and computed the figures.
+
+| | Candidate | Fix |
+|---|---|---|
+| Verdict | `blocked`: 7 findings (5 unmerged) for 3 bugs | `incomplete` (see below) |
+| Unique scenarios | 79,426 | 342,182 |
+| **Time, from the upload until no task is left** | **131.7 s** | **308.7 s** |
+| **Limit:** the executors' measured computing time, divided by 493 | **32.1 s** | **149.3 s** |
+| Time over limit | 4.1 | 2.07 |
+| First task and builds downloaded: half of the workers; 90%; the last | 41.9; 59.1; 60.4 s | 22.6; 29.3; 30.4 s |
+| First result | 68.7; 93.9; 118.5 s | 33.6; 43.8; 64.9 s |
+| Last result | 102.6; 108.8; 131.5 s | 192.6; 199.7; 308.7 s |
+| Long tail, from 90% to the last result | 22.8 s | 109.0 s |
+| Until 90%: computing | 28.9% (search 26.7, triage 2.2) | 74.2% (search 50.2, reruns 23.9) |
+| Until 90%: sending and receiving | 0.8% | 0.7% |
+| Until 90%: disk (iowait) | 0.0% | 0.0% |
+| Until 90%: waiting for a task | 44.8% | 15.1% |
+| Until 90%: compiling the builds and their probed variants | 24.6% | 8.9% |
+| Until 90%: waiting for a lease's round trip or an executor's start | 0.9% | 1.1% |
+| Status query at the client: median; p99; refused | 20 ms; 107 ms; 0 | 19 ms; 77 ms; 0 |
+| Result upload, at the scheduler: median; p99 (bucket bounds) | 100 ms; 200 ms | 50 ms; 100 ms |
+| Append at storage node 0: median; p99 (bucket bounds) | 1 ms; 10 ms | 1 ms; 5 ms |
+| Scheduler: cores; MiB; mean pass | 0.52; 528; 23 ms | 0.45; 623; 13 ms |
+
+The limit takes the computation as given. It says how well the fleet was used, and not how fast one core could be (roofline.md).
+
+## Why the last were last
+
+| Phase | Cause | Evidence |
+|---|---|---|
+| First task | Waiting for others. The scheduler's slow start issues 64 units, and three more for each one that ends. Each round first waits for its workers to compile. | The median worker had no task for 42 s and 23 s. |
+| First result | The same wait, and then compilation | The eight last workers of the candidate had no task for 53 to 57% of that time, and compiled for 23 to 38%. |
+| Last result, candidate | More work: one minimization | That worker spent all of its time after the median in it, at 1.01 CPU seconds for each second. |
+| Last result, fix | More work: one worker's rerun | It ended 94 s after the next worker, and the fleet was 99.3% idle meanwhile. Its CPU share was 0.95, and the median 0.99. |
+
+No task failed, no worker lost its coordinator, and no slow machine explains a tail. The slow coordinators of the earlier run did not return. That
+run had the starved downloads that have since been fixed, but nothing shows that they were its cause.
+
+## What to make faster, in this order
+
+1. **Change the coordination at the start.** Idle workers should compile the builds during the slow start, or get the compiled code from a peer. Every
+   worker compiled for 27 s and 18 s on average, and only after its first lease. A campaign of 72 hours hides this, but a pull request's check is all start.
+2. **Spread the tail.** One rerun held the verdict for 109 s. A task that outlasts the others should be split, and run in batches on all executors.
+3. **Give the machines less to do.** Reruns took half as much CPU as the fix's search, 17,355 of the hits being of one bug. One deduplicated regression set
+   removes most of them. After the start, executors compute nearly all the time, so any further gain must come from the cost of a scenario.
+
+Network, disk and the servers limited nothing at this size. Workers of 64 cores, a history, and hours of running are not measured here.
+
+## A second question: correct builds were blocked
+
+The fix ended `incomplete`, for one blocking report: a step of the correct Go client ran out of fuel. That is one in 342,182 scenarios, or 14 core-hours of
+search, and the report was not exported before the machines were returned. Finding it again takes more CPU time than the one busy machine has. The second run
+needs about 250 cores for ten minutes. It also shows the new test of a fix on a real fleet, with workers of eight cores.
