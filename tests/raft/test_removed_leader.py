@@ -30,3 +30,12 @@ def test_stall_that_needs_both_builds_names_the_one_that_stalls_alone(build_clie
     engine = load_engine(build_clients(protocol="raft"))
     (report,) = engine.run_scenarios([encode_scenario(scenario)], ()).reports
     assert (report.culprits, report.blame, report.is_blocking) == (("go",), "substitution", True)
+
+
+def test_stall_after_a_crash_has_undone_a_removal_is_allowed(build_clients, load_engine):
+    """All nodes have finalized the same heights, and still disagree on the membership."""
+    scenario = load_scenario(Path(__file__).with_name("removal-undone-by-a-crash.toml"))
+    simulator = load_engine(build_clients(protocol="raft")).simulator
+    state = simulator.run(scenario).stalled_state
+    assert len(set(state.heights.values())) == 1
+    assert simulator.protocol.is_stall_allowed(scenario, state)
