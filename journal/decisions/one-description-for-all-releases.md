@@ -36,3 +36,15 @@ and a gap or another message at that sequence number is still a lost write.
   The builder now adds `VERSION-copy` to the first, and raises `node_counts` for the second.
 - Two NATS trials got the blocking report "every build halts without any fault". Triage confirmed a stall of three nodes in a
   cluster of six, and NATS refuses six replicas. It now keeps a daemon's cluster of three or more nodes at its size.
+
+## Campaigns on the default releases
+
+| Daemon | Scenarios | Result |
+|---|---|---|
+| NATS | 195 and 228 | `clean` |
+| CometBFT | 208 | The two known failures: the block times of 0.40.1, and a crash during the creation of a database |
+| hashicorp/raft | 203 | One blocking stall |
+
+That stall is the library's. With `TrailingLogs` 0, a follower had uncommitted entries up to index 17, a snapshot at 14, and no entry 14.
+It rejected each append after 14 with "log not found", and the leader sent the same snapshot again. The open report
+https://github.com/hashicorp/raft/issues/697 has the same loop, from a stale entry instead of a missing one.
