@@ -9,7 +9,6 @@ import hashlib
 import logging
 import os
 import re
-import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -35,33 +34,33 @@ class TokenStore:
 
     def __init__(self, path: Path | None = None):
         self._path = path
-        self._lock = threading.Lock()
-        self._tokens = _read_tokens(path) if path else []
+        # Oldest first. Each operation on it is atomic, so the threads of a busy client queue at no lock.
+        self._tokens = dict.fromkeys(_read_tokens(path) if path else ())
 
     def get_tokens(self) -> list[str]:
         """Return what the next request must carry."""
-        return self._tokens
+        return list(self._tokens)
 
     def replace_tokens(self, sent: Collection[str], received: str) -> None:
         """Keep the token of a reply instead of the `sent` ones."""
+        _replace_tokens(self._tokens, sent, received)
+        if (path := self._path) is None or list(sent) == [received]:
+            return
+        try:
+            with _lock_directory(path.parent):
+                _replace_tokens(stored := dict.fromkeys(_read_tokens(path)), sent, received)
+                write_atomically(path, "".join(f"{token}\n" for token in stored).encode(), PRIVATE_MODE)
+        except OSError as error:
+            _logger.warning("cannot write %s; set %s to a writable file: %s", path, PATH_VARIABLE, error)
+            self._path = None
 
-        def update_list(tokens: list[str]) -> list[str]:
-            kept = [token for token in tokens if token not in sent and token != received]
-            return [*kept, received][-MAX_TOKEN_COUNT:]
 
-        with self._lock:
-            previous, self._tokens = self._tokens, update_list(self._tokens)
-            if self._path is None or self._tokens == previous:
-                return
-            try:
-                with _lock_directory(self._path.parent):
-                    text = "".join(f"{token}\n" for token in update_list(_read_tokens(self._path)))
-                    write_atomically(self._path, text.encode(), PRIVATE_MODE)
-            except OSError as error:
-                _logger.warning(
-                    "cannot write %s; set %s to a writable file: %s", self._path, PATH_VARIABLE, error
-                )
-                self._path = None
+def _replace_tokens(tokens: dict[str, None], sent: Collection[str], received: str) -> None:
+    tokens[received] = None
+    for token in {*sent} - {received}:
+        tokens.pop(token, None)
+    for token in list(tokens)[:-MAX_TOKEN_COUNT]:
+        tokens.pop(token, None)
 
 
 def get_token_path(cluster: Cluster) -> Path:
