@@ -1,6 +1,6 @@
 """Generates variants of the scenarios of earlier findings and reports (docs/fixing.md).
 
-A release can move a bug to other times, block ids or file operations, so the variants change those too.
+A release can move a bug to other times, heights, block ids or file operations, so the variants do too.
 """
 
 from collections.abc import Callable, Sequence
@@ -18,9 +18,12 @@ from forkhunt.model.scenario import (
     MAX_HEIGHTS,
     MAX_RULES,
     Crash,
+    Drop,
+    Match,
     Rule,
     Scenario,
     Skew,
+    Submit,
     add_rules,
     remove_rules,
     replace_rule,
@@ -67,6 +70,18 @@ def _extend_rule(rule: Rule, delay_ms: int) -> Rule:
     )
 
 
+def _shift_trigger(rule: Rule, field: str, offset: int) -> Rule:
+    """Add `offset` to `field` of the trigger of `rule`. A transaction at the start gets a height."""
+    value = getattr(rule.at, field)
+    if field == "height" and rule.at == Match() and isinstance(rule, Submit):
+        value = 0
+    return (
+        rule
+        if value is None
+        else structs.replace(rule, at=structs.replace(rule.at, **{field: value + offset}))
+    )
+
+
 def shift_timing(random: Random, scenario: Scenario) -> Scenario:
     """Return `scenario` with another seed, another wall clock, and faults that last slightly longer.
 
@@ -92,7 +107,7 @@ class NeighborGenerator:
         [parent] = random.choices(self._parents, self._weights)
         mutations: list[Callable[[Scenario], Scenario]] = [self._mutate_scenario, lambda scenario: scenario]
         if parent.rules:
-            mutations.append(self._scale_times)
+            mutations += [self._scale_times, self._scale_times, self._postpone_rules]
         if self._simulator.protocol.has_connections and any(isinstance(rule, Crash) for rule in parent.rules):
             mutations += [self._move_crashes] * _CRASH_MOVE_WEIGHT
         variant = random.choice(mutations)(parent)
@@ -110,6 +125,19 @@ class NeighborGenerator:
         """One factor for all rules keeps their order."""
         scale = 2 ** self._random.uniform(-_MAX_SCALE_EXPONENT, _MAX_SCALE_EXPONENT)
         return structs.replace(scenario, rules=tuple(_scale_rule(rule, scale) for rule in scenario.rules))
+
+    def _postpone_rules(self, scenario: Scenario) -> Scenario:
+        """Move all rules to later heights, or to the next round. A partial fix can cover only the first."""
+        random, protocol = self._random, self._simulator.protocol
+        heights = sorted({rule.at.height for rule in scenario.rules if rule.at.height is not None})
+        if protocol.round_steps and not protocol.has_connections and random.getrandbits(1):
+            # Without its first step, round 0 fails.
+            drops = [Drop(at=Match(height, 0, protocol.round_steps[0])) for height in heights or [1]]
+            rules = [*(_shift_trigger(rule, "round", 1) for rule in scenario.rules), *drops]
+            return structs.replace(scenario, rules=tuple(rules[:MAX_RULES]))
+        offset = min(random.randint(1, _MAX_ADDED_HEIGHT_COUNT), MAX_HEIGHTS - scenario.heights)
+        rules = [_shift_trigger(rule, "height", offset) for rule in scenario.rules]
+        return structs.replace(scenario, heights=scenario.heights + offset, rules=tuple(rules))
 
     def _move_crashes(self, parent: Scenario) -> Scenario:
         """Move one crash, and each that does not fire, to an event of the run without that crash."""
