@@ -8,7 +8,7 @@ from fix_harness import verify_finding, verify_report
 from msgspec import structs
 
 from forkhunt.engine.local import create_engine
-from forkhunt.files.build_settings import split_build
+from forkhunt.files.build_settings import read_settings, replace_settings, split_build
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Skew
@@ -238,3 +238,10 @@ def test_daemon_that_follows_the_old_run_and_gives_the_right_value_is_fixed(
     )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
     assert verify_first_hit(old, new, [scenario]).evidence == expected
+
+
+def test_dropping_the_faulty_release_for_one_of_the_old_campaign_is_a_fix(load_daemons):
+    old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
+    kept = old.simulator.builds["old"]
+    copy = replace_settings(kept, structs.replace(read_settings(kept), release_of="old"))
+    assert verify_first_hit(old, create_engine("daemon", {"old": kept, "copy": copy}), [PLAIN]).is_fixed

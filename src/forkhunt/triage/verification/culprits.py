@@ -60,10 +60,13 @@ class Roles:
         self._has_independent_clients = lineage.has_independent_clients(needs_declarations=is_daemon)
         old_digests = {release.file_digest for release in lineage.old.values()}
         changed = [name for name, release in lineage.new.items() if release.file_digest not in old_digests]
-        shared = changed if is_daemon and not self._has_independent_clients else []
-        self._successors = {
-            name: list(dict.fromkeys([*lineage.list_successors(name), *shared])) for name in self.culprits
-        }
+        self._successors = {name: lineage.list_successors(name) for name in self.culprits}
+        if is_daemon and not self._has_independent_clients:
+            # All are releases of one daemon, and a campaign can drop the faulty one for an existing one.
+            self._successors = {
+                name: list(dict.fromkeys([*successors, *changed])) or list(lineage.new)
+                for name, successors in self._successors.items()
+            }
         self.successors = frozenset().union(*self._successors.values())
 
     def is_faulty(self, culprit: str) -> bool:
