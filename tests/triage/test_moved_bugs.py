@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from fix_harness import Verification, verify_report
 from msgspec import structs
-from test_causes import find_candidates
+from test_causes import find_candidates, load_witness
 from test_fix_evidence import C_CAUSE, GATE_INPUTS, RARE_ID, verify_scenario
 from test_report_doubts import find_report
 
@@ -17,6 +17,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
 from forkhunt.model.fixes import FixTarget
 from forkhunt.model.scenario import Drop, Match, Scenario, Submit
+from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 
 TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
@@ -219,3 +220,28 @@ def test_fix_of_a_frequent_bug_is_no_fix_of_a_rare_one_that_needs_uptime(
 def test_fix_of_a_stall_of_one_block_needs_one_closure(load_builds):
     old = load_builds("one-recipient")
     verify_report(find_report(old), old, load_builds()).assert_needs_one_closure("weak_evidence")
+
+
+@pytest.mark.parametrize(
+    ("bug", "old_text", "new_text"),
+    [
+        ("memo-size-cap", "read_bytes(200)", "read_bytes(255)"),
+        ("finalize-on-prevote-quorum", "== node->round) {", "== node->round && node->round > 0) {"),
+        (
+            "lock-round-zero",
+            "int32(n.lockedRound) <= 0",
+            "n.lockedRound == noRound || n.lockedRound == 0 && n.height > 1",
+        ),
+    ],
+    ids=["other_limit", "later_round", "later_height"],
+)
+def test_partial_fix_that_covers_the_stored_scenario_is_no_fix(
+    load_builds, tmp_path, bug, old_text, new_text
+):
+    path = CLIENTS_DIRECTORY / "bugs" / bug / "bug.patch"
+    (partial := tmp_path / "partial.patch").write_text(path.read_text().replace(old_text, new_text))
+    old, new, witness = load_builds(path), load_builds(partial), load_witness(bug)
+    assert not create_engine("nerova", new).simulator.run(witness).divergences
+    assert not verify_scenario(
+        old, new, witness, Cause("", "", ()), event_budget=RECHECK_EVENT_BUDGET
+    ).is_fixed

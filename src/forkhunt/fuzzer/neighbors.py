@@ -3,16 +3,18 @@
 A release can move a bug to other times, heights, block ids or file operations, so the variants do too.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from random import Random
-from typing import Final
+from typing import Any, Final
 
-from msgspec import structs
+import msgspec
+from msgspec import Struct, structs
 
 from forkhunt.fuzzer.event_faults import choose_event, create_match
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import generate_seed
 from forkhunt.fuzzer.mutators import Mutator
+from forkhunt.model.dictionary import draw_constant
 from forkhunt.model.scenario import (
     EPOCH_MS,
     MAX_HEIGHTS,
@@ -82,6 +84,19 @@ def _shift_trigger(rule: Rule, field: str, offset: int) -> Rule:
     )
 
 
+def _find_numbers(document: Any) -> Iterator[tuple[Any, Any]]:
+    """Yield the container and the key of each integer in a JSON `document`."""
+    items = (
+        document.items()
+        if isinstance(document, dict)
+        else enumerate(document)
+        if isinstance(document, list)
+        else ()
+    )
+    for key, value in items:
+        yield from [(document, key)] if type(value) is int else _find_numbers(value)
+
+
 def shift_timing(random: Random, scenario: Scenario) -> Scenario:
     """Return `scenario` with another seed, another wall clock, and faults that last slightly longer.
 
@@ -108,6 +123,8 @@ class NeighborGenerator:
         mutations: list[Callable[[Scenario], Scenario]] = [self._mutate_scenario, lambda scenario: scenario]
         if parent.rules:
             mutations += [self._scale_times, self._scale_times, self._postpone_rules]
+        if any(isinstance(rule, Submit) and isinstance(rule.transaction, Struct) for rule in parent.rules):
+            mutations += [self._move_number] * 2
         if self._simulator.protocol.has_connections and any(isinstance(rule, Crash) for rule in parent.rules):
             mutations += [self._move_crashes] * _CRASH_MOVE_WEIGHT
         variant = random.choice(mutations)(parent)
@@ -126,6 +143,24 @@ class NeighborGenerator:
         scale = 2 ** self._random.uniform(-_MAX_SCALE_EXPONENT, _MAX_SCALE_EXPONENT)
         return structs.replace(scenario, rules=tuple(_scale_rule(rule, scale) for rule in scenario.rules))
 
+    def _move_number(self, scenario: Scenario) -> Scenario:
+        """Halve to double one number of a transaction. A partial fix can only move a limit."""
+        random = self._random
+        submits = [(index, rule) for index, rule in enumerate(scenario.rules) if isinstance(rule, Submit)]
+        index, rule = random.choice(submits)
+        document = msgspec.json.decode(msgspec.json.encode(rule.transaction))
+        if not (numbers := list(_find_numbers(document))):
+            return scenario
+        container, key = random.choice(numbers)
+        low, high = sorted((container[key] // 2, 2 * container[key] + 1))
+        constant = draw_constant(random, low, high) if random.getrandbits(1) else None
+        container[key] = random.randint(low, high) if constant is None else constant
+        try:
+            transaction = msgspec.convert(document, type(rule.transaction))
+        except msgspec.ValidationError:
+            return scenario
+        return replace_rule(scenario, index, structs.replace(rule, transaction=transaction))
+
     def _postpone_rules(self, scenario: Scenario) -> Scenario:
         """Move all rules to later heights, or to the next round. A partial fix can cover only the first."""
         random, protocol = self._random, self._simulator.protocol
@@ -137,7 +172,8 @@ class NeighborGenerator:
             return structs.replace(scenario, rules=tuple(rules[:MAX_RULES]))
         offset = min(random.randint(1, _MAX_ADDED_HEIGHT_COUNT), MAX_HEIGHTS - scenario.heights)
         rules = [_shift_trigger(rule, "height", offset) for rule in scenario.rules]
-        return structs.replace(scenario, heights=scenario.heights + offset, rules=tuple(rules))
+        shifted = structs.replace(scenario, heights=scenario.heights + offset, rules=tuple(rules))
+        return protocol.shift_payloads(shifted, offset)
 
     def _move_crashes(self, parent: Scenario) -> Scenario:
         """Move one crash, and each that does not fire, to an event of the run without that crash."""
