@@ -305,7 +305,7 @@ def test_fixed_builds_reach_the_state_that_mattered(run_text, simulate, clean_bu
 
 
 @pytest.mark.parametrize("is_fixed", [True, False])
-def test_test_of_a_fix_has_one_result_on_any_number_of_processes(
+def test_verification_has_one_result_on_any_number_of_processes(
     run_text, simulate, build_clients, monkeypatch, is_fixed
 ):
     monkeypatch.setattr("forkhunt.triage.verification.parallel._SERIAL_DURATION_S", 0)
@@ -313,7 +313,7 @@ def test_test_of_a_fix_has_one_result_on_any_number_of_processes(
     bundle_path = simulate(
         (patches / "timed-witness.toml").read_text(), build_clients(bugs) / "campaign.toml"
     )
-    shifted = build_clients([] if is_fixed else bugs, patches=[patches / "shifts-timing.patch"])
+    shifted = build_clients() if is_fixed else build_clients(bugs, patches=[patches / "shifts-timing.patch"])
     arguments = "replay", bundle_path, "--builds", shifted / "campaign.toml", "--json", "--jobs"
     serial, parallel = (json.loads(run_text(*arguments, count)) for count in ("1", "2"))
     assert serial["fix"] == parallel["fix"] and (serial["fix"] == "fixed") == is_fixed

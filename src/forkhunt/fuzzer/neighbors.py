@@ -127,7 +127,7 @@ class NeighborGenerator:
             mutations += [self._move_number] * 2
         if self._simulator.protocol.has_connections and any(isinstance(rule, Crash) for rule in parent.rules):
             mutations += [self._move_crashes] * _CRASH_MOVE_WEIGHT
-        variant = random.choice(mutations)(parent)
+        variant = remove_added_upgrades(random.choice(mutations)(parent), parent)
         if random.random() < _SKEW_PROBABILITY:
             variant = _skew_clocks(variant, int(2 ** random.uniform(0, _MAX_SKEW_EXPONENT)))
         return structs.replace(variant, seed=generate_seed(random))
@@ -189,4 +189,4 @@ class NeighborGenerator:
             if events := [event for event in all_events if event.node in rule.nodes]:
                 at = create_match(all_events, choose_event(random, events))
                 scenario = replace_rule(scenario, index, structs.replace(rule, at=at))
-        return remove_added_upgrades(scenario, parent)
+        return scenario
