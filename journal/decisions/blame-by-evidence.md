@@ -49,10 +49,11 @@ also a bug that those two share.
 | Commit | Campaigns | CPU seconds | Findings and blocking reports | Blame the correct client | Undecided |
 |---|---|---|---|---|---|
 | 7df98ba | The first 10 | 920 | 66 | 3 | Not stored |
-| c3dddbee | The first 10 | 1,043 | 60 | 0 | Not counted apart |
 | c3dddbee | All 20 | 2,053 | 158 | 0 | 15, all reports |
+| 6793849b | The first 10 | 1,014 | 61 | 0 | 3, all reports |
+| 6793849b | All 20 | 2,106 | 167 | 0 | 17, all reports |
 
-Of the 49 findings, a broken rule decided 24 and the reference model 25. The benchmark does not check which of two faulty clients an item names.
+Of the last run's 52 findings, a broken rule decided 27 and the reference model 25. The benchmark does not check which of two faulty clients an item names.
 Five of the demo's six reports, run again, name only builds that break a rule in their runs, or that stall alone. The sixth does so in its original form; the stored
 minimized form gave no report in a fresh run, before or after this change.
 
