@@ -82,6 +82,14 @@ def test_logged_output_has_ids_and_owners_and_details_only_on_request(
     assert not any(SECRET in path.read_text() for path in paths)
 
 
+def test_logged_tie_names_each_suspect(cluster, worker, capsys):
+    tie = Report("deviation", "key", None, SECRET, b"scenario", suspects=("alpha", "beta"))
+    run_command(
+        ["gate", save_items(cluster, worker, tie, has_finding=False), "--cluster", str(cluster.directory)]
+    )
+    assert "deviation in alpha or beta [report-" in capsys.readouterr().out
+
+
 def test_reason_of_a_waiver_is_hidden_outside_a_terminal(cluster, worker, capsys):
     campaign = save_items(
         cluster, worker, Report("client_failure", "key", "alpha", "", b""), has_finding=False

@@ -4,6 +4,7 @@ import asyncio
 
 from cluster_harness import TIMEOUT_S
 
+from forkhunt.cluster import tasks
 from forkhunt.cluster.worker.link import CoordinatorLink
 
 
@@ -22,5 +23,7 @@ def test_result_goes_to_a_second_coordinator_while_the_first_request_is_open(mon
     coordinators = [FakeCoordinator(is_paused) for is_paused in (True, False)]
     link = CoordinatorLink(coordinators, "worker", coordinators, coordinators)
     link.poll_interval_s = 0.01
-    asyncio.run(asyncio.wait_for(link.submit_result("result"), TIMEOUT_S))
-    assert [coordinator.bodies for coordinator in coordinators] == [["result"], ["result"]]
+    task = tasks.AuditTask(id="audit", build_set="builds", sample=(1, 0))
+    result = tasks.Submission("worker", "attempt", task, tasks.Audited(None))
+    asyncio.run(asyncio.wait_for(link.submit_result(result), TIMEOUT_S))
+    assert [coordinator.bodies for coordinator in coordinators] == [[result], [result]]

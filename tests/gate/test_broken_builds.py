@@ -84,7 +84,12 @@ def test_rare_report_follows_its_build_until_it_is_fixed(gate, workspace, patch,
         campaign = gate.start_campaign(workspace.write_campaign(layouts[name], "scenarios = 3"))
         assert_blocking_report(gate, campaign, name, kinds)
 
-    gate.assert_verdict(gate.start_campaign(workspace.write_campaign(workspace.build_clients())), "clean")
+    campaign = gate.start_campaign(workspace.write_campaign(workspace.build_clients()))
+    # Nothing declares c-previous as a release of c, so no build succeeds it.
+    for reason in gate.wait_for_verdict(campaign)["reasons"]:
+        assert reason["code"] == "inconclusive" and "c-previous" in reason["clients"], reason
+        gate.close_item(campaign, reason["item"])
+    gate.assert_verdict(campaign, "clean")
 
 
 def test_halt_is_no_fix_for_a_crash(gate, workspace):

@@ -156,12 +156,13 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
         yield from fix_reasons.find_inconclusive_fixes(state, campaign, builds, waivers)
     yield from _find_unminimized_reports(state, state.builds[campaign.build_set])
     yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
-    for report, client, is_blocking, message in find_reports(state, campaign):
+    for report, client, is_blocking, message, suspects in find_reports(state, campaign):
         if is_blocking:
             title, first_line = format_report_title(report.kind, client), message.partition("\n")[0]
-            clients = (client,) if client else report.suspects
+            clients = (client,) if client else suspects
+            summary = format_report_title(report.kind, " or ".join(clients))
             command = f"forkhunt findings show {report.id}"
-            yield Reason("report", f"{title}: {first_line}", report.id, title, report.id, clients, command)
+            yield Reason("report", f"{title}: {first_line}", report.id, summary, report.id, clients, command)
     yield from find_unexplained_occurrences(state, campaign)
 
 

@@ -18,12 +18,13 @@ _MAX_NAMED_REPORTS: Final = 4
 
 
 class ApplicableReport(NamedTuple):
-    """`client` is the build's name in the campaign. `message` is that of the minimized form, if any."""
+    """`client` and `suspects` are names in the campaign. `message` is that of the minimized form, if any."""
 
     report: ReportAdded
     client: str | None
     is_blocking: bool
     message: str
+    suspects: tuple[str, ...]
 
 
 class _WaivedSymptom(NamedTuple):
@@ -190,7 +191,9 @@ def _group_by_symptom(state: CoordinatorState, campaign: CampaignState) -> list[
                 client = get_declared_culprit(state, report.id, builds) or report.client
                 digest = digests.get(client or "")
                 message = builds.minimized_messages.get(report.id) or report.message
-                item = ApplicableReport(report, names[digest] if digest else client, is_blocking, message)
+                suspects = () if client else (names.get(digests.get(key, ""), key) for key in report.suspects)
+                name = names[digest] if digest else client
+                item = ApplicableReport(report, name, is_blocking, message, tuple(dict.fromkeys(suspects)))
                 if client is None and not report.is_legacy:
                     digest = digests.get(legacy_clients.get(get_symptom(report), ""))
                 groups.setdefault((report.kind, report.key, digest, report.is_blocking), []).append(item)

@@ -218,11 +218,9 @@ def _summarize_reports(
 ) -> Iterator[tuple[ReportAdded, ReportSummary]]:
     builds = state.builds[campaign.build_set]
     links, waivers = link_reports(state, builds), state.waivers.get(builds.digest_key, {})
-    for report, name, is_blocking, message in find_reports(state, campaign):
+    for report, name, is_blocking, message, suspects in find_reports(state, campaign):
         form = builds.report_forms.get(report.id)
         locations = form.cause.locations if form and form.cause else ()
-        is_declared = get_declared_culprit(state, report.id, state.builds[report.build_set]) is not None
-        suspects = () if is_declared else report.suspects
         fields = report.id, report.kind, report.key, name, message, is_blocking, links.get(report.id)
         yield report, ReportSummary(*fields, locations, suspects, report.id in waivers)
 
