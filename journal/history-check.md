@@ -223,3 +223,7 @@ tasks (715 of 996 on 091e11e). For about 3 minutes of the faults, almost no task
 
 The first row shows that the old scheduler did not always leave a cycle unfinished. Except in the last two runs and the second runs of versions 2 and 4,
 the workers also logged the start and end of each task.
+
+**With the activity index and read tokens (b1666fd0).** One run had 4 cores of a machine with a load of 100 to 145. It exited with 1: no violation in 246,654 requests, 10,290 of them
+`clean`, but the cycles `failing` and `hidden` were unfinished, and the worst failover took 99 s. From minute 9 to 17, requests took up to 256 s. That exceeds every socket timeout, so they
+waited inside the load's processes. Whether the load of the machine or the new lock of the tokens caused that is unknown. The lock has since been removed, and the check was not repeated.
