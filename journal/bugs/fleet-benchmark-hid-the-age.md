@@ -19,7 +19,7 @@ recorded, a coordinator waited for a core 22 to 37% of the time. The 20 s began 
 | 1500ae50 | 8 | 80.5% | 54 ms, 623 ms; none | 5 s; 83% |
 | 1500ae50 | 32 | 93.2% | 35 ms, 614 ms; none | 2.1 s, 3.3 s; none |
 | 1500ae50 | 72 | 97.7% | 28 ms, 242 ms; none | 103 ms, 859 ms; none |
-| 7df98ba | 32, 72 | The run was ended after 170 s | All refused, within 45 s of the first tasks | Not reached |
+| 7df98ba | 32, 72 | The run was ended after 170 s | All refused, within 45 s of the first tasks | All refused in hour 32; not reached in hour 72 |
 
 The old servers ran with `--units-per-hour 0 --recent-units 600`, because they replay the log. Their hours 1 and 8 were not run. The new figures have no trend with age, but the
 machine was too busy to show 95% or a p99 of 100 ms. The scheduler cannot serve 200 queries a second beside this fleet on 0.77 cores; clients ask it last.
