@@ -43,6 +43,9 @@ repeats the scenario with one minute. A loop after a backward or a small jump is
 
 ## What remains
 
+The patterns for logs are not complete. After a long partition, Lodestar logged an unhandled rejection, and its logger asked Node.js for the resident size. That failed
+without `/proc/self/stat`, in a message that names no path, and the exit was a client failure. That message now has a pattern, and the recipe supplies the file.
+
 A daemon that neither exits nor advances at a gap gets a `stall` report. A failure within 1,000 calls of an unrelated refusal gives the error
 instead of a report.
 

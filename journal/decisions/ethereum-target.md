@@ -53,6 +53,7 @@ The host had 60 to 160 runnable processes on 32 cores, which inflates these time
 | 14 P and 2 L, 1,200 validators, to epoch 2 | Finalizes | 406 | 6.1 GiB |
 | 62 P and 2 L, 128 validators, to epoch 2 | Finalizes | 1,298 | 9.8 GiB |
 | 2 P and 1 L that justifies with an eighth of the stake, with a partition | A divergence at epoch 3, twice with one digest | 95 | 2.5 GiB |
+| The same scenario on unpatched builds | No divergence. Lodestar catches up after a partition of 10 epochs. | 148 | 2.6 GiB |
 | The reward bug, 2 P and 2 L | A rejected block in slot 17, for a wrong withdrawal | | |
 | A wrong slashings entry in Lodestar, 3 P and 1 L | A rejected block in slot 8, with both state roots, whichever client proposes it | 68 | 2.5 GiB |
 | A campaign of 10 scenarios on unpatched builds, with 4 nodes and 64 to 1,143 validators | `clean`, without any report. All 37 faults fired, and 5 audits had equal digests. | 3,451 | |

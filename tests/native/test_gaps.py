@@ -70,6 +70,7 @@ def test_inotify_gives_the_events_of_linux(run_daemon, tmp_path):
         ("need memory", "the limit is 2147483648 bytes; raise daemon.limits.memory_mib"),
         ("need_and_report ipv6", "refused socket with EAFNOSUPPORT\nlog: ipv6: Address family"),
         ("need_and_report /proc/meminfo", "the simulator lacks /proc/meminfo; add it to daemon.files"),
+        ("read_resident_size", "the simulator lacks /proc/self/stat; add it to daemon.files"),
         ("need_and_report /etc/passwd", "the simulator lacks /etc/passwd"),
         ("look_up peer.example", "the simulator has no DNS; add /etc/hosts to daemon.files"),
         (f"start_slowly {SLOW_CALL_COUNT}", "start-up exceeded daemon.limits.startup_seconds = 5"),
@@ -116,6 +117,7 @@ def test_a_failure_after_a_tolerated_gap_is_the_clients(run_daemon, arguments):
         (f"start_slowly {SLOW_CALL_COUNT}", "limits.startup_seconds = 20", "height=1 value=same"),
         (f"step_slowly {SLOW_CALL_COUNT}", "limits.step_seconds = 20", "height=1 value=same"),
         ("look_up peer.example", 'files."/etc/hosts" = "10.0.0.1 peer.example\\n"', "height=1 value=same"),
+        ("read_resident_size", 'files."/proc/self/stat" = ""', "height=1 value=same"),
         ("print $start_time", "", "1800000000 at 1800000000"),
         (
             "print $key/$keys",

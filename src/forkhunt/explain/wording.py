@@ -18,7 +18,7 @@ from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.symptom import StallReason
 from forkhunt.model.triggers import Trigger
-from forkhunt.model.violation import EQUIVOCATION, LOST_WRITE, NO_HEIGHT, Violation
+from forkhunt.model.violation import EQUIVOCATION, LOST_WRITE, NO_HEIGHT, REJECTED_BLOCK, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
@@ -32,6 +32,10 @@ _SHOWN_TEXT_LENGTH: Final = 64
 _SHOWN_VALUE_SIZE: Final = 32
 _SHOWN_REQUEST_LENGTH: Final = 200
 _SHOWN_REQUEST_COUNT: Final = 3
+_ACTIONS_WITHOUT_ROUND: Final = {
+    LOST_WRITE: "has lost an acknowledged write",
+    REJECTED_BLOCK: "rejects an accepted block",
+}
 _PREDICATES: Final[dict[BehaviorKind, str]] = {
     "different_value": "finalizes {}",
     "unjustified_value": "finalizes without evidence on {}",
@@ -164,7 +168,7 @@ def format_violation(violation: Violation) -> str:
     """Say which node broke which rule, and how."""
     height = f"at height {violation.height}," if violation.height != NO_HEIGHT else "in"
     action = f"{format_broken_rule(violation.rule, violation.variant)} {height} round {violation.round}"
-    action = "has lost an acknowledged write" if violation.rule == LOST_WRITE else action
+    action = _ACTIONS_WITHOUT_ROUND.get(violation.rule, action)
     others = " or ".join(violation.other_suspects)
     return (
         f"{violation.client} {action} on node {violation.node}, at {violation.time_ms} ms: {violation.detail}"

@@ -128,6 +128,10 @@ int main(int count, char **arguments) {
         struct addrinfo *addresses;
         int code = getaddrinfo(parameter, NULL, &(struct addrinfo){.ai_family = AF_INET}, &addresses);
         if (code) return printf("%s: %s\n", parameter, code == EAI_AGAIN ? "Temporary failure in name resolution" : gai_strerror(code)), 1;
+    } else if (!strcmp(mode, "read_resident_size")) {
+        // As Node.js reports it.
+        const char *message = "Error: ENOENT: no such file or directory, uv_resident_set_memory";
+        if (open("/proc/self/stat", O_RDONLY) < 0) return puts(message), 7;
     } else if (!strcmp(mode, "tolerate")) {
         printf("%s\n", use_resource(parameter) < 0 ? strerror(errno) : "ok");
     } else if (!strcmp(mode, "fall_back_and_fail")) {

@@ -24,6 +24,8 @@ _MISSING_SYSTEM_FILE: Final = re.compile(
     r"(?<![\w/.])(/(?:(?:proc|sys)/[\w/.-]+|etc/(?:passwd|group|machine-id)\b))",
     re.IGNORECASE | re.MULTILINE,
 )
+# libuv names its own function in place of /proc/self/stat.
+_MISSING_PROCESS_STATUS: Final = "no such file or directory, uv_resident_set_memory"
 # A failed lookup of a host name, in the words of glibc, musl, Go, Java and Node.js.
 _FAILED_LOOKUP: Final = re.compile(
     r"failure in name resolution|Name or service not known|Name does not resolve|lookup \S+ on \S+:53"
@@ -67,6 +69,8 @@ def describe_gap(process: Process, fatal_text: str) -> str | None:
         return f"after the simulator refused {refusal.name} with {errno.errorcode[refusal.code]}"
     if match := _MISSING_SYSTEM_FILE.search(fatal_text):
         return f"because the simulator lacks {match[1]}; add it to daemon.files"
+    if _MISSING_PROCESS_STATUS in fatal_text:
+        return "because the simulator lacks /proc/self/stat; add it to daemon.files"
     if _FAILED_LOOKUP.search(fatal_text):
         return "because the simulator has no DNS; add /etc/hosts to daemon.files"
     return None
