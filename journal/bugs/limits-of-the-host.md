@@ -15,8 +15,8 @@ Date: 2027-01-10
 
 The limit of calls and a proven spin loop are equal on every host, and stay reports. `replay` repeats a run that met the error with 10 times the limit.
 
-**Cost.** An endless loop that changes its state without any call now forbids `clean` as an error, and has no bundle. A description that
-sets `limits.step_seconds` gets the report again, with the dependence on the host. So does a plug-in's own daemon interface: its
+**Cost.** An endless loop that changes its state without any call had no bundle, until endless-loops.md combined the last two options.
+A description that sets `limits.step_seconds` gets the report at that limit, with the dependence on the host. So does a plug-in's own daemon interface: its
 recordings have no revision, and its stored reports must replay.
 
 **Tests.** `tests/native/test_cpu_limit.py`, and the expected failure in `tests/native/test_kernel_calls.py`.

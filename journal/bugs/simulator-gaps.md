@@ -38,8 +38,8 @@ gives the error. A start-up that is too slow on a new disk always gives the erro
 `fork` fails only if the description lists it in `failing_calls`. As a default, it would let a daemon that writes its snapshots in a child process get
 `clean` without ever having written one.
 
-No test can tell the work of catching up with a clock from an endless loop. So beyond a minute of forward skew the run gives the error, and the search
-repeats the scenario with one minute. A loop after a backward or a small jump is still a failure.
+No test can tell the work of catching up with a clock from an endless loop. So beyond a minute of forward skew the run gives the error, and with
+`limits.catches_up` the search repeats the scenario with one minute (endless-loops.md). A loop after a backward or a small jump is still a failure.
 
 ## What remains
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from described_programs import DescribedRun
+from described_programs import LOG_PATTERN, DescribedRun
 from msgspec import structs
 from program_builds import PROGRAMS
 
@@ -27,8 +27,8 @@ def lower_limits(monkeypatch):
     monkeypatch.setattr(tuning, "MAX_OVERRUN_WORK", LIMIT)
 
 
-def run_daemon(directory: Path, arguments: str) -> DescribedRun:
-    return DescribedRun(directory, arguments, source=PROGRAMS / "gaps.c")
+def run_daemon(directory: Path, arguments: str, keys: str = "") -> DescribedRun:
+    return DescribedRun(directory, arguments, daemon=f"{LOG_PATTERN}\n{keys}", source=PROGRAMS / "gaps.c")
 
 
 def create_unit(run: DescribedRun) -> SearchUnit:
@@ -74,7 +74,7 @@ def test_a_fault_whose_trigger_never_comes_is_counted(tmp_path):
 
 
 def test_the_search_reduces_a_skew_with_which_a_daemon_cannot_catch_up(tmp_path):
-    run = run_daemon(tmp_path, "catch_up")
+    run = run_daemon(tmp_path, "catch_up", "limits.catches_up = true")
     unit = create_unit(run)
     skew = Skew(at=Match(time_ms=1200), nodes=(0,), offset_ms=3_600_000)
     trial = unit.run_scenario(structs.replace(run.scenario, rules=(skew,)))

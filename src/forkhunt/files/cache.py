@@ -31,7 +31,8 @@ class _Quota(NamedTuple):
 # A running command can read such an entry again, and Linux updates an access time only once a day.
 _LONG_IDLE_S: Final = 2 * 86_400
 _QUOTAS: Final = {
-    "wasm": _Quota(0.37, TRIM_INTERVAL_S),
+    "wasm": _Quota(0.36, TRIM_INTERVAL_S),
+    "scenarios": _Quota(0.01, _LONG_IDLE_S),
     "blocks": _Quota(0.03, TRIM_INTERVAL_S),
     "clients": _Quota(0.15, TRIM_INTERVAL_S),
     "builds": _Quota(0.15, _LONG_IDLE_S),

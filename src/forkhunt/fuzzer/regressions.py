@@ -1,6 +1,5 @@
 """The stage that keeps searching around earlier findings and reports, whose bugs can have only moved."""
 
-from contextlib import suppress
 from random import Random
 from typing import Final
 
@@ -8,6 +7,7 @@ from forkhunt.fuzzer.neighbors import NeighborGenerator
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.runtimes.interface import StepError
 
 # Every stage of a unit gets at least one run. In all units, that would exceed its share for slow builds.
 _UNIT_PROBABILITY: Final = 0.2
@@ -29,9 +29,12 @@ class RegressionStage:
         """Run one variant of one earlier scenario."""
         unit = self._unit
         encoded = self._random.choice(unit.request.regressions)
-        # The test of its fix reports a scenario that the plug-in rejects.
-        with suppress(InputError):
+        try:
             parent = decode_scenario(encoded, unit.simulator.protocol)
             variant = NeighborGenerator(self._random, unit.simulator, [parent]).generate_variant()
             trial = unit.run_scenario(variant, has_shadows=unit.feedback.shadows)
             unit.counter.add_run(*trial, is_unique=False, is_small=True)
+        except InputError as error:
+            # The test of its fix reports a scenario that the plug-in rejects, but not a variant's error.
+            if isinstance(error, StepError):
+                raise

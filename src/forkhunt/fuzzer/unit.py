@@ -17,7 +17,7 @@ from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.descriptions import get_description
-from forkhunt.runtimes.interface import ClockSkewError
+from forkhunt.runtimes.interface import CatchUpError, ClockSkewError
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
@@ -78,8 +78,12 @@ class SearchUnit:
         """
         try:
             return self._run_within_limit(scenario, has_shadows, collects_features)
-        except ClockSkewError:
-            return self._run_within_limit(self._reduce_skews(scenario), has_shadows, collects_features)
+        except ClockSkewError as error:
+            trial = self._run_within_limit(self._reduce_skews(scenario), has_shadows, collects_features)
+            # Otherwise an endless loop that only a large skew causes would leave no trace.
+            if trial.result.failures or trial.result.divergences or isinstance(error, CatchUpError):
+                return trial
+            raise
 
     def _reduce_skews(self, scenario: Scenario) -> Scenario:
         """Keep each clock so close that a daemon's work to catch up cannot excuse a busy loop."""

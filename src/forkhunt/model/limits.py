@@ -20,13 +20,14 @@ class Limits(Record):
     """`step_seconds` limits the CPU time of a step, and in proportion its calls.
 
     `startup_seconds` does so during start-up, if it is higher. Only with `memory_mib` is it the daemon's
-    failure to need more memory, and only with `step_seconds` to need more CPU time: the defaults are the
-    simulator's limits.
+    failure to need more memory, and only with `step_seconds` to need slightly more CPU time: the defaults are
+    the simulator's limits. A daemon that `catches_up` does work in proportion to a jump of its wall clock.
     """
 
     memory_mib: Annotated[int, Meta(ge=16, le=1 << 20)] | None = None
     step_seconds: StepSeconds | None = None
     startup_seconds: StepSeconds = DEFAULT_STEP_SECONDS
+    catches_up: bool = False
 
     def get_memory_size(self) -> int:
         """Return the limit in bytes."""

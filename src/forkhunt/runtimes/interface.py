@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Final
 
 from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Scenario
 from forkhunt.model.settings import ExecutionOptions
 
 STEP_FAILED: Final = -1
@@ -14,6 +15,8 @@ class StepError(InputError):
     """A step cannot continue, and no client is to blame. If `is_portable`, every host stops at that point."""
 
     is_portable = True
+    # The scenario of the run that this error has ended.
+    scenario: Scenario | None = None
 
 
 class HostLimitError(StepError):
@@ -24,6 +27,10 @@ class HostLimitError(StepError):
 
 class ClockSkewError(HostLimitError):
     """A step has exceeded its limit while the node's wall clock was far ahead."""
+
+
+class CatchUpError(ClockSkewError):
+    """The daemon's description expects that, with `limits.catches_up`."""
 
 
 class Instance(typing.Protocol):

@@ -224,6 +224,7 @@ def _observe_run(run: Run, reason: int, observers: Sequence[Observer]) -> RunRes
     errors = [item.error for item in run.deferred_errors or ()]
     # An error must not hide a divergence, also if the other nodes reach that height later.
     if errors and not (_suppresses_errors.get() or judge_run(run).divergences):
+        errors[0].scenario = run.scenario
         raise errors[0]
     result = summarize_run(run, reason)
     if not all(error.is_portable for error in errors):

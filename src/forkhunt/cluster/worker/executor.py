@@ -7,6 +7,7 @@ import ctypes
 import gc
 import hashlib
 import os
+import socket
 import sys
 import time
 import traceback
@@ -22,13 +23,16 @@ import msgspec
 from forkhunt.cluster import tasks
 from forkhunt.cluster.host.processes import exit_with_parent
 from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Progress, encode_frame, find_full_disk
+from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.compilation_listener import compilation_listener, mark_compilation
+from forkhunt.files.host import HostError
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.fixes import FixTarget
+from forkhunt.model.scenario_codec import format_scenario
 from forkhunt.model.work import (
     COVERAGE_SHARE,
     AuditSample,
@@ -39,6 +43,7 @@ from forkhunt.model.work import (
     RerunRequest,
     VerifyRequest,
 )
+from forkhunt.runtimes.interface import StepError
 
 T = TypeVar("T")
 
@@ -91,7 +96,9 @@ class JobRunner:
                 return failure
             observations = engine.take_observations() if engine else Observations()
             if isinstance(error, InputError):
-                return tasks.Failed(str(error), is_build_error=engine is None, observations=observations)
+                return tasks.Failed(
+                    _describe_input_error(error), is_build_error=engine is None, observations=observations
+                )
             traceback.print_exc()
             return tasks.Failed(f"{type(error).__name__}: {error}", observations=observations)
 
@@ -99,6 +106,21 @@ class JobRunner:
         factory: Callable[[str, Mapping[str, Build]], Engine] = resolve_name(self._factory_path)
         with mark_compilation():
             return factory(protocol, dict(builds))
+
+
+def _describe_input_error(error: InputError) -> str:
+    """Return the message of `error`. If it ended a run, save that scenario, which no bundle has."""
+    if not isinstance(error, StepError) or error.scenario is None:
+        return str(error)
+    content = format_scenario(error.scenario).encode()
+    try:
+        path = get_cache_directory("scenarios") / f"{hashlib.sha256(content).hexdigest()[:16]}.toml"
+        write_atomically(path, content)
+    except (OSError, HostError):
+        return str(error)
+    # A stored message loses its end, which has the log.
+    summary, separator, log = str(error).partition("\n")
+    return f"{summary}; the scenario is {path} on {socket.gethostname()}{separator}{log}"
 
 
 def derive_seed(*parts: object) -> int:

@@ -8,7 +8,7 @@ import re
 from typing import Final
 
 from forkhunt.model.limits import MAX_TESTED_SKEW_MS, Limits
-from forkhunt.runtimes.interface import ClockSkewError, HostLimitError, StepError
+from forkhunt.runtimes.interface import CatchUpError, ClockSkewError, HostLimitError, StepError
 from forkhunt.runtimes.native.errors import (
     ClientError,
     CpuTimeError,
@@ -49,9 +49,11 @@ def attribute_limit(
     key = "startup_seconds" if is_starting else "step_seconds"
     limit = f"daemon.limits.{key} = {limits.get_step_seconds(is_starting=is_starting)}"
     if skew_ms > MAX_TESTED_SKEW_MS:
+        message = f"a step exceeded {limit} with a clock that is {skew_ms} ms ahead"
+        if limits.catches_up:
+            return CatchUpError(f"{message}; lower the skew or raise the limit")
         return ClockSkewError(
-            f"a step exceeded {limit} with a clock that is {skew_ms} ms ahead, which can be the work of "
-            "catching up; lower the skew or raise the limit"
+            f"{message}; if that is the work of catching up and no endless loop, set daemon.limits.catches_up"
         )
     if is_starting and is_new_node:
         return HostLimitError(f"start-up exceeded {limit}; raise it")

@@ -55,6 +55,8 @@ class ExecutableImage:
         self.breakpoints: Breakpoints | None = None
         # Whether a daemon has had executable memory that is not from a file of the build.
         self.has_generated_code = False
+        # Whether a step has failed far beyond its CPU time. Later steps are not given that much.
+        self.has_endless_step = False
         self.descriptor = _create_executable_file()
         weakref.finalize(self, os.close, self.descriptor)
         entries = {}

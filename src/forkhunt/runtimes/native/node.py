@@ -6,8 +6,9 @@ from typing import Final, NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.daemon import Daemon, Launch
-from forkhunt.model.limits import Limits
+from forkhunt.model.limits import MAX_TESTED_SKEW_MS, Limits
 from forkhunt.model.scenario import EPOCH_MS
+from forkhunt.runtimes.cpu_limit import MARGIN_FACTOR
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.errors import ClientError, LimitError, UnsupportedError
@@ -39,6 +40,10 @@ class _Running(NamedTuple):
     launch: Launch
 
 
+def _compute_skew_ms(monotonic_ns: int, wall_ns: int) -> int:
+    return (wall_ns - monotonic_ns) // MILLISECOND_NS - EPOCH_MS
+
+
 class NativeNode:
     """The processes start at the START record."""
 
@@ -60,12 +65,22 @@ class NativeNode:
         try:
             return self._run_step(inbox, monotonic_ns, wall_ns)
         except ClientError as error:
-            raise self._attribute_error(
-                error, (wall_ns - monotonic_ns) // MILLISECOND_NS - EPOCH_MS
-            ) from None
+            raise self._attribute_error(error, _compute_skew_ms(monotonic_ns, wall_ns)) from None
         finally:
             if meter is not None:
                 meter.stop()
+
+    def _is_new_node(self, volume: Volume) -> bool:
+        return volume.is_new and not self._outbox.finalized_height
+
+    def _select_endless_factor(self, running: _Running, skew_ms: int) -> int | None:
+        """Return the multiple of the default CPU time from which a step is the daemon's busy loop, if any."""
+        processes, _, volume, launch = running
+        if launch.limits is None or launch.limits.step_seconds is not None or not launch.has_gap_errors:
+            return None
+        if skew_ms > MAX_TESTED_SKEW_MS or (processes.daemon.is_starting and self._is_new_node(volume)):
+            return None
+        return 1 if self._image.has_endless_step else MARGIN_FACTOR
 
     def _attribute_error(self, error: ClientError, skew_ms: int) -> ClientError | StepError:
         if self._running is None:
@@ -75,14 +90,14 @@ class NativeNode:
             return error
         process = processes.last_process
         if isinstance(error, LimitError):
-            is_new_node = volume.is_new and not self._outbox.finalized_height
             cause = attribute_limit(
                 error,
                 launch.limits,
                 is_starting=process.is_starting,
-                is_new_node=is_new_node,
+                is_new_node=self._is_new_node(volume),
                 skew_ms=skew_ms,
             )
+            self._image.has_endless_step |= process.is_overdue and isinstance(cause, ClientError)
         else:
             gap = describe_gap(process, self.console.get_fatal_text())
             cause = error if gap is None else UnsupportedError(f"{error}, {gap}")
@@ -108,6 +123,8 @@ class NativeNode:
         if self._running is None:
             return b""
         self._running.volume.time_ms = monotonic_ns // MILLISECOND_NS
+        skew_ms = _compute_skew_ms(monotonic_ns, wall_ns)
+        self._running.processes.endless_factor = self._select_endless_factor(self._running, skew_ms)
         self._update_timer(self._running.processes.run_step(monotonic_ns, wall_ns), monotonic_ns)
         return self._outbox.take()
 

@@ -16,6 +16,7 @@ from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import (
     ClientError,
+    CpuTimeError,
     DeniedCallError,
     MissingInstructionError,
     StepLimitError,
@@ -226,8 +227,14 @@ class Process:
         step_seconds = self._limits.get_step_seconds(is_starting=self.is_starting)
         self._sandbox.limit_factor = step_seconds / DEFAULT_STEP_SECONDS
 
-    def run(self, horizon_ns: int) -> None:
-        """Run until every thread is blocked beyond `horizon_ns`."""
+    @property
+    def is_overdue(self) -> bool:
+        """Whether the process has continued beyond the CPU time of its step."""
+        return self._sandbox.is_overdue
+
+    def run(self, horizon_ns: int, endless_factor: int | None) -> None:
+        """Run until every thread is blocked beyond `horizon_ns`. `endless_factor` is that of `Sandbox`."""
+        self._sandbox.endless_factor = endless_factor
         scheduler, registers, words = self.scheduler, self._sandbox.registers, self._sandbox.words
         # The limits must not drop within a step, in which the calls add up.
         if self.is_starting and not self.call_count:
@@ -256,6 +263,8 @@ class Process:
             scheduler.charge_cpu_time()
         if self._memory.mappings.writable:
             self._memory.mappings.collect_stores()
+        if self._sandbox.is_overdue:
+            raise CpuTimeError(BUSY_LOOP_MESSAGE)
 
     def _pick_beside_spin_loops(self, horizon_ns: int) -> Thread:
         """Take a runnable thread. A step cannot end while a thread is parked in a spin loop."""

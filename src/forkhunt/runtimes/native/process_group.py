@@ -18,13 +18,14 @@ _COMMAND_WORK: Final = 25_000
 class ProcessGroup:
     """Runs one process at a time, until all are blocked. The daemon does not run while `is_daemon_paused`.
 
-    `last_process` is the one that ran last.
+    `last_process` is the one that ran last. `endless_factor` applies to each `Process.run`.
     """
 
     def __init__(self, machine: Machine, seed: int, environment: Mapping[str, str]) -> None:
         self._machine, self._environment = machine, environment
         self.daemon = self.last_process = Process(machine, seed)
         self.is_daemon_paused = False
+        self.endless_factor: int | None = None
         # Each command's executable, and the callback for its exit status.
         self._commands: dict[Process, tuple[str, Callable[[int], None]]] = {}
 
@@ -79,11 +80,11 @@ class ProcessGroup:
     def _run_process(self, process: Process, horizon_ns: int) -> None:
         self.last_process = process
         if process is self.daemon:
-            process.run(horizon_ns)
+            process.run(horizon_ns, self.endless_factor)
             return
         (executable, on_exit), status = self._commands[process], None
         try:
-            process.run(horizon_ns)
+            process.run(horizon_ns, self.endless_factor)
         except ExitError as error:
             status = error.status
         except ClientError as error:

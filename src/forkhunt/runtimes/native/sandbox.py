@@ -30,6 +30,7 @@ from forkhunt.runtimes.native.errors import (
     LimitError,
     MemoryLimitError,
     SandboxError,
+    StepLimitError,
     SystemCallError,
 )
 from forkhunt.runtimes.native.listener import Listener
@@ -51,6 +52,9 @@ class Sandbox:
         self.memory_limit = memory_limit
         # Multiplies the limits of a step.
         self.limit_factor = 1.0
+        # If set, a step that exceeds its CPU time `is_overdue`, and is endless at this multiple of the limit.
+        self.endless_factor: int | None = None
+        self.is_overdue = False
         self._host_calls: list[str] = []
         self.pages = PageFlags()
         # Called whenever the process has run for a poll interval without a trap.
@@ -161,12 +165,26 @@ class Sandbox:
         if self._cpu_deadline is None:
             # Reading the CPU time takes two system calls, and nearly every step ends before it matters.
             if time.monotonic() - self._interval_start > _UNMETERED_SECONDS:
-                limit_seconds = STEP_CPU_SECONDS * self.limit_factor * CPU_LIMIT.factor
-                self._cpu_deadline = self._read_cpu_time() + limit_seconds
+                self._cpu_deadline = self._read_cpu_time() + self._get_limit_seconds()
         elif self._read_cpu_time() > self._cpu_deadline:
-            CPU_LIMIT.timeout_count += 1
-            charge_work(STEP_CPU_SECONDS * self.limit_factor * WORK_PER_SECOND)
+            self._cpu_deadline += self._extend_limit()
+
+    def _get_limit_seconds(self) -> float:
+        factor = self.endless_factor if self.is_overdue and self.endless_factor else CPU_LIMIT.factor
+        return STEP_CPU_SECONDS * self.limit_factor * factor
+
+    def _extend_limit(self) -> float:
+        """Return the further CPU seconds of a step that has exceeded its limit, or end the step."""
+        if self.is_overdue:
+            raise StepLimitError(BUSY_LOOP_MESSAGE)
+        CPU_LIMIT.timeout_count += 1
+        charge_work(STEP_CPU_SECONDS * self.limit_factor * WORK_PER_SECOND)
+        if self.endless_factor is None:
             raise CpuTimeError(BUSY_LOOP_MESSAGE)
+        if self.endless_factor <= CPU_LIMIT.factor:
+            raise StepLimitError(BUSY_LOOP_MESSAGE)
+        used_seconds, self.is_overdue = self._get_limit_seconds(), True
+        return self._get_limit_seconds() - used_seconds
 
     @contextlib.contextmanager
     def exclude_cpu_time(self) -> Iterator[None]:

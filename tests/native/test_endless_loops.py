@@ -1,0 +1,103 @@
+"""With default limits, an endless loop forbids `clean`, and its scenario reaches the user."""
+
+import re
+
+import pytest
+from described_programs import DescribedRun
+from msgspec import structs
+from program_builds import PROGRAMS
+
+from forkhunt.cli.main import run_command
+from forkhunt.fuzzer import regressions
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.unit import SearchUnit
+from forkhunt.model.scenario import Crash, Match, Skew
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
+from forkhunt.runtimes.interface import ClockSkewError, StepError
+from forkhunt.runtimes.native import sandbox
+
+CRASH = Crash(at=Match(time_ms=400), nodes=(1,), down_ms=100)
+SKEW = Skew(at=Match(time_ms=400), nodes=(1,), offset_ms=3_600_000)
+
+
+@pytest.fixture(autouse=True)
+def lower_cpu_limit(monkeypatch):
+    monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 0.2)
+
+
+def run_daemon(directory, arguments):
+    return DescribedRun(directory, arguments, source=PROGRAMS / "endless.c")
+
+
+def add_rules(run, *rules):
+    return structs.replace(run.scenario, heights=4, rules=rules)
+
+
+def create_unit(run, **fields):
+    options = SearchOptions(node_counts=(2,), node_count_weights=(1,), heights=2)
+    request = ExploreRequest(seed=0, event_budget=1, options=options, **fields)
+    return SearchUnit(request, RunCounter(run.simulator))
+
+
+def list_failures(result):
+    return [(failure.client, failure.message.splitlines()[0]) for failure in result.failures]
+
+
+@pytest.mark.parametrize("bug", ["count", "count_and_call"])
+def test_endless_loop_is_a_busy_loop_in_every_run(tmp_path, monkeypatch, bug):
+    run = run_daemon(tmp_path, f"{bug} restart")
+    first = run.simulator.run(add_rules(run, CRASH))
+    assert list_failures(first) == [("b", sandbox.BUSY_LOOP_MESSAGE)]
+    # The build's later runs end at the limit itself, with the same result.
+    assert run.simulator.runtimes["b"].image.has_endless_step
+    assert run.simulator.run(add_rules(run, CRASH)).trace_digest == first.trace_digest
+    run.simulator.runtimes["b"].image.has_endless_step = False
+    monkeypatch.setattr(CPU_LIMIT, "factor", 10)
+    assert run.simulator.run(add_rules(run, CRASH)).trace_digest == first.trace_digest
+
+
+def test_endless_loop_has_a_bundle_that_replays(tmp_path, capsys):
+    run, bundle = run_daemon(tmp_path, "count restart"), str(tmp_path / "bundle")
+    rule = 'rules = [{ action = "crash", at = { time_ms = 400 }, nodes = [1], down_ms = 100 }]'
+    run.scenario_path.write_text(run.scenario_path.read_text() + rule)
+    assert run_command(["simulate", str(run.campaign_path), str(run.scenario_path), "--output", bundle]) == 0
+    assert "busy loop" in capsys.readouterr().out
+    assert run_command(["replay", bundle]) == 0
+
+
+def test_search_does_not_drop_a_loop_that_needs_a_large_skew(tmp_path):
+    run = run_daemon(tmp_path, "call skew")
+    with pytest.raises(ClockSkewError, match=r"set daemon\.limits\.catches_up") as raised:
+        create_unit(run).run_scenario(add_rules(run, SKEW))
+    assert raised.value.scenario.rules == (SKEW,)
+
+
+def test_search_reports_a_loop_that_does_not_need_its_large_skew(tmp_path):
+    run = run_daemon(tmp_path, "count restart")
+    trial = create_unit(run).run_scenario(add_rules(run, SKEW, CRASH))
+    assert list_failures(trial.result) == [("b", sandbox.BUSY_LOOP_MESSAGE)]
+
+
+def test_error_in_a_variant_of_an_earlier_report_fails_the_unit(tmp_path):
+    run = run_daemon(tmp_path, "fork restart")
+    unit = create_unit(run, regressions=(encode_scenario(add_rules(run, CRASH)),))
+    stage = regressions.RegressionStage(unit)
+
+    def run_variants():
+        for _ in range(20):
+            stage.run_iteration()
+
+    with pytest.raises(StepError, match="unsupported system call: fork"):
+        run_variants()
+
+
+@pytest.mark.slow
+def test_error_of_a_campaign_names_a_scenario_that_reproduces_it(tmp_path, capsys):
+    campaign, data_directory = str(run_daemon(tmp_path, "fork restart").campaign_path), str(tmp_path / "data")
+    command = ["run", campaign, "--data-dir", data_directory, "--jobs", "1", "--scenarios", "50", "--details"]
+    assert run_command(command) != 0
+    [path, *_] = re.findall(r"the scenario is (\S+) on ", capsys.readouterr().out)
+    assert run_command(["simulate", campaign, path]) == 2
+    assert "unsupported system call: fork" in capsys.readouterr().err
