@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from described_programs import CAMPAIGN, LOG_PATTERN, SCENARIO, format_crash
-from program_builds import PROGRAMS, build_program, compile_c
+from program_builds import PROGRAMS, build_program, compile_c, find_tool
 
 from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign, load_scenario
@@ -73,6 +73,21 @@ def test_lines_and_functions_are_those_that_ran(tmp_path, name):
     [file] = [file for file in code.functions if file.endswith(source.name)]
     assert (code - executed).functions[file] - {"hash_file"} == {"repair"}
     assert set(code.lines) == {file}
+
+
+def test_static_library_without_debug_information_is_left_out(tmp_path):
+    script = f'{find_tool("gcc")} -static -O1 -g "$SOURCE" -o "$OUTPUT"'
+    daemon = CoveredDaemon(tmp_path, build_program(C_SOURCE, script))
+    assert list_comments(C_SOURCE, daemon.run("plain").executed) == ["always"]
+    code = load_native_blocks(daemon.simulator.builds["a"]).lines.collect_all_code()
+    assert code.functions == {str(C_SOURCE): {"hash_file", "main", "recover", "repair"}}
+
+
+def test_executable_with_only_symbols_has_functions(tmp_path):
+    script = f'{find_tool("gcc")} -O1 "$SOURCE" -o "$OUTPUT"'
+    coverage = CoveredDaemon(tmp_path, build_program(C_SOURCE, script)).run("plain")
+    [functions] = coverage.executed.functions.values()
+    assert (coverage.line_count, "main" in functions, "repair" in functions) == (0, True, False)
 
 
 def test_hits_belong_to_one_campaign(tmp_path):

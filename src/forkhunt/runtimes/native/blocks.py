@@ -67,10 +67,12 @@ def _find_blocks(content: bytes, elf: Elf) -> NativeBlocks:
     if not functions:
         return NativeBlocks([], [], BlockLines([], []))
     source_map = create_source_map(functions, rows)
+    own_functions = [item for index, item in enumerate(functions) if source_map.has_client_code(index)]
+    # Beside code with debug information, code without it is a prebuilt library, such as a static glibc.
+    located_functions = [item for item in own_functions if source_map.find_location(item.start).file]
     ranges, offsets = [], []
-    for index, (start, end, _) in enumerate(functions):
-        offset = elf.find_code_offset(start, end)
-        if offset is not None and source_map.has_client_code(index):
+    for start, end, _ in located_functions or own_functions:
+        if (offset := elf.find_code_offset(start, end)) is not None:
             for block in _split_function(content[offset : offset + end - start], start, check_addresses):
                 ranges.append(block)
                 offsets.append(offset + block[0] - start)
