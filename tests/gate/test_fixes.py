@@ -67,7 +67,9 @@ def test_crash_or_halt_is_no_fix(gate, workspace, bug, patch):
 
     # Accepting the crash or the halt says nothing about the divergence.
     reports = gate.list_blocking_reports(campaign)
-    assert {report["client"] for report in reports} == {"c"}
+    # Only a majority contradicts the votes of a halted node, so those reports have c as a suspect.
+    assert {report["client"] for report in reports} - {None} == {"c"}
+    assert all(report["client"] or "c" in report["suspects"] for report in reports), reports
     for report in reports:
         gate.waive_subject(campaign, report["id"])
     gate.assert_verdict(campaign, "incomplete")
