@@ -4,6 +4,7 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from fix_harness import verify_report
 from msgspec import structs
 
 from forkhunt.files.loading import load_scenario
@@ -81,3 +82,28 @@ def test_script_that_its_stage_does_not_follow_up_is_stored(load_patched, monkey
     else:
         sides = {side for candidate in builder.hits.candidates for side in candidate.clients}
         assert ("c",) in sides | {report.named_clients for report, _ in builder.sink.reports}
+
+
+@pytest.mark.parametrize(
+    ("new_patches", "expected"), [(["endless-loop"], "fixed"), (["endless-loop", "trap-at-height-2"], "kept")]
+)
+def test_fix_of_the_bug_behind_a_slow_step_need_not_remove_the_slow_step(
+    build_clients, load_engine, new_patches, expected
+):
+    def load_release(*names):
+        return load_engine(build_clients(patches=[DIRECTORY / "patches" / f"{name}.patch" for name in names]))
+
+    old, new = (
+        load_release("endless-loop", "trap-at-height-2"),
+        load_release(*new_patches, "../../gate/inputs/longer-pause"),
+    )
+    clients = ("go", "c", "rust", "go", "rust")
+    scenario = Scenario(
+        version=1, protocol="nerova", heights=3, clients=clients, stakes=(1,) * 5, rules=create_flood(5, 1)
+    )
+    reports = old.run_scenarios([encode_scenario(scenario)], ()).reports
+    [report] = [report for report in reports if "out of fuel" in report.key]
+    assert report.is_blocking
+    report = structs.replace(report, minimized_scenario=report.scenario)
+    result = verify_report(report, old.simulator.builds, new.simulator.builds)
+    assert ("fixed" if result.is_fixed else "kept") == expected, result

@@ -15,13 +15,14 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.violation import Violation
 from forkhunt.observers.symptoms import find_symptom, is_fork, list_symptoms
 from forkhunt.simulator.oracle import Divergence
-from forkhunt.simulator.result import Hit, RunResult
+from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.selection import create_attribution
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.masks import MaskedRunner
+from forkhunt.triage.detection.failure_checks import ends_with_more_fuel, is_failure_blocking
 from forkhunt.triage.detection.reports import (
     STALL_KINDS,
     find_report_evidence,
@@ -56,6 +57,16 @@ class Form(ABC):
     def is_only_logged(self) -> bool:
         """Whether only a pattern of a daemon's description showed the item."""
         return False
+
+    @cached_property
+    def is_behind_slow_step(self) -> bool:
+        """Whether the item is a step that ends with more fuel. Its bug can be in what follows that step."""
+        failure = self.hit and self.hit.evidence
+        return (
+            self.hit is not None
+            and isinstance(failure, ClientFailure)
+            and ends_with_more_fuel(self.simulator, self.scenario, self.hit.result, failure)
+        )
 
     @property
     @abstractmethod
@@ -183,6 +194,14 @@ def _is_removed(simulator: Simulator, hit: Hit, mask: Mask) -> bool:
     return MaskedRunner(get_inspectors(simulator)[mask[0].client], simulator).repeat_hit(hit, mask) is None
 
 
+def _list_first_failures(result: RunResult, report: Report) -> list[ClientFailure]:
+    """Return each client's first failure with the symptom of `report`. A retry of one covers the others."""
+    failures = [
+        item for item in result.failures if identify_failure(item).symptom.label == report.symptom.label
+    ]
+    return list({item.client: item for item in reversed(failures)}.values())
+
+
 class ReportForm(Form):
     """The form `run` of `report`."""
 
@@ -241,7 +260,8 @@ class ReportForm(Form):
         if report.kind in ("client_failure", "slow_step"):
             # Outside the fault model, a sink reports only the failures of a submitted scenario.
             return any(
-                identify_failure(item).symptom.label == report.symptom.label for item in result.failures
+                report.kind == "slow_step" or is_failure_blocking(simulator, scenario, result, item)
+                for item in _list_first_failures(result, report)
             )
         if report.kind not in STALL_KINDS or not is_stalled(result):
             return False
