@@ -117,7 +117,10 @@ def _run_cluster_pairs(arguments: argparse.Namespace, subject: Subject) -> Itera
         (_LATER_FIX, None, 1),
         (_REVERT, 0, 1),
     ]
+    status = ""
     for kind, bug_index, edit_index in releases:
+        if kind == _LATER_FIX and status != "fixed":
+            continue  # It would need a closure first, which the engine's pairs cover.
         path = subject.build_release(arguments.output_dir / "cluster-builds", bug_index, edit_index)
         scenario_count = _CLUSTER_SCENARIO_COUNTS[kind != "bug"]
         report = run_campaign(

@@ -3,6 +3,7 @@
 import hashlib
 from pathlib import Path
 
+import msgspec
 import pytest
 from fix_harness import Verification, verify_report
 from msgspec import structs
@@ -18,6 +19,7 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.fixes import FixTarget
 from forkhunt.model.scenario import Drop, Match, Scenario, Submit
 from forkhunt.model.work import RECHECK_EVENT_BUDGET
+from forkhunt.protocols.nerova.inputs.genesis import NerovaGenesis
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 
 TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
@@ -245,3 +247,22 @@ def test_partial_fix_that_covers_the_stored_scenario_is_no_fix(
     assert not verify_scenario(
         old, new, witness, Cause("", "", ()), event_budget=RECHECK_EVENT_BUDGET
     ).is_fixed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no variant has that split of precommits in round 1"
+)
+def test_partial_fix_for_round_0_of_a_minimal_schedule_is_no_fix(load_builds, tmp_path):
+    path = CLIENTS_DIRECTORY / "bugs/finalize-on-prevote-quorum/bug.patch"
+    text = path.read_text().replace("== node->round) {", "== node->round && node->round > 0) {")
+    (partial := tmp_path / "partial.patch").write_text(text)
+    scenario = Scenario(
+        version=1,
+        protocol="nerova",
+        heights=1,
+        clients=("c",) * 3,
+        stakes=(20, 10, 10),
+        genesis=msgspec.convert({"proposers": [{"height": 1, "round": 0, "nodes": [0]}]}, NerovaGenesis),
+        rules=(Drop(at=Match(1, senders=(2,))), Drop(at=Match(1, 0, "proposal"), receivers=(1,))),
+    )
+    assert not verify_scenario(load_builds(path), load_builds(partial), scenario).is_fixed
