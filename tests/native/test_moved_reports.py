@@ -141,9 +141,9 @@ def test_new_write_does_not_replace_a_trigger_whose_path_every_height_uses(verif
     assert not verify_release(
         rule, "faulty-rewrite /data/state 4", "faulty-rewrite-log /data/state 99"
     ).is_fixed
-    verify_release(
-        rule, "faulty-rewrite /data/state 4", "correct-rewrite-log /data/state 4"
-    ).assert_needs_one_closure("missed_rules")
+    # This release still creates the file before it writes it, at height 1. The search moves the crash there.
+    result = verify_release(rule, "faulty-rewrite /data/state 4", "correct-rewrite-log /data/state 4")
+    assert result.status == "reproduces"
 
 
 def test_new_write_at_the_height_of_a_trigger_does_not_replace_it(verify_release):
