@@ -1,4 +1,4 @@
-"""Measures shadows against replays of input traces, on each other's job (journal/one-mechanism.md).
+"""Measures shadows against replays of input traces, on each other's job (journal/decisions/one-mechanism.md).
 
 Usage: python experiments/comparisons.py SEEDED_BUG...
 """

@@ -1,4 +1,6 @@
-"""A deep stage with feedback, which the search does not use because it showed no gain (journal/search.md).
+"""A deep stage with feedback, which the search does not use because it showed no gain.
+
+See journal/decisions/search.md.
 
 A small deep scenario becomes a parent if it runs some block of a build about twice as often as any before.
 Its mutants repeat its heights with their rules.

@@ -41,7 +41,7 @@ and must also recheck the candidate's findings and rerun its 21,583 hits. Worker
 | Append at storage node 0: median; p99 (bucket bounds) | 1 ms; 10 ms | 1 ms; 5 ms |
 | Scheduler: cores; MiB; mean pass | 0.52; 528; 23 ms | 0.45; 623; 13 ms |
 
-The limit takes the computation as given. It says how well the fleet was used, and not how fast one core could be (roofline.md).
+The limit takes the computation as given. It says how well the fleet was used, and not how fast one core could be (docs/performance.md).
 
 ## Why the last were last
 
@@ -70,3 +70,22 @@ Network, disk and the servers limited nothing at this size. Workers of 64 cores,
 The fix ended `incomplete`, for one blocking report: a step of the correct Go client ran out of fuel. That is one in 342,182 scenarios, or 14 core-hours of
 search, and the report was not exported before the machines were returned. Finding it again takes more CPU time than the one busy machine has. The second run
 needs about 250 cores for ten minutes. It also shows the new test of a fix on a real fleet, with workers of eight cores.
+
+It had 32 workers of eight cores, the source 6dd74c2f, and durations of 100 s and 240 s.
+
+| | Candidate | Fix |
+|---|---|---|
+| Unique scenarios | 99,958 | 282,131 |
+| Time; limit | 132.4 s; 83.2 s | 480 to 530 s; 327.6 s. The recording ended at 480 s with one task left. |
+| First task: half of the workers; 90%; the last | 0.5; 4.6; 5.1 s | 21.0 s for all |
+| Last result | 111.8; 130.1; 132.2 s | 365.9; 371.1; over 480 s |
+| Until 90%: computing; sending; disk | 63.9; 0.3; 0.0% | 88.1; 0.3; 0.0% |
+| Until 90%: waiting for a task; compiling | 30.5; 4.1% | 9.4; 1.1% |
+| Status query: median; p99 | 16; 42 ms | 13; 28 ms |
+
+Eight executors share one compilation, so its share fell. The tail of the fix was again one task, the regeneration and rerun of one unit's omitted hits.
+No worker of the fix got a task for the first 21 s, although the fleet was idle. That is not explained. The search around earlier items took 11,634 of the
+fix's 84,600 CPU seconds, or 14%, where 5% of the search was intended.
+
+The report came back, and its cause is in [fix-behind-a-slow-step.md](../bugs/fix-behind-a-slow-step.md). The fixes of all seven findings and of all other
+reports were accepted without a closure.

@@ -1,4 +1,7 @@
-"""A finding or report that was false stays in the log (journal/false-evidence-of-earlier-releases.md)."""
+"""A finding or report that was false stays in the log.
+
+See journal/bugs/false-evidence-of-earlier-releases.md.
+"""
 
 import pytest
 from cluster_harness import create_spec

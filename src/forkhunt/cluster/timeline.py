@@ -1,4 +1,4 @@
-"""A campaign's progress over time, in bounded memory (journal/dashboard.md).
+"""A campaign's progress over time, in bounded memory (journal/decisions/dashboard.md).
 
 A unit counts at the time at which it was issued. Exactly one record holds that time, so every
 coordinator derives the same buckets, whatever the order or the repetition of completions.

@@ -1,4 +1,4 @@
-"""Adds a fault to a daemon's scenario, at an event that its run had (journal/daemon-search.md).
+"""Adds a fault to a daemon's scenario, at an event that its run had (journal/decisions/daemon-search.md).
 
 A run is deterministic, so the next one reaches that event in the same state. Repeating this builds a series
 of faults, each within the election or recovery that the previous one caused.

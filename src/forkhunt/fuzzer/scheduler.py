@@ -1,4 +1,7 @@
-"""Divides the budget of a work unit between the stages, by the work clock (journal/scheduler.md)."""
+"""Divides the budget of a work unit between the stages, by the work clock.
+
+See journal/decisions/scheduler.md.
+"""
 
 import math
 from collections.abc import Callable, Mapping

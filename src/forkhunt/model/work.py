@@ -25,7 +25,10 @@ _SLOW_BUILD_FACTOR: Final = 10
 
 
 class StageWeights(Record):
-    """The stages that apply to a campaign divide its work in these proportions (journal/scheduler.md)."""
+    """The stages that apply to a campaign divide its work in these proportions.
+
+    See journal/decisions/scheduler.md.
+    """
 
     # Its runs are the ones that a gate counts, so it cannot be switched off.
     large: Annotated[int, Meta(ge=1, le=1_000_000)] = 25

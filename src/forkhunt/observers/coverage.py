@@ -1,6 +1,7 @@
 """Which lines of each build a work unit executes (docs/coverage.md).
 
-Probes slow a client, so only a share of the nodes of each run has them. journal/coverage.md has the options.
+Probes slow a client, so only a share of the nodes of each run has them.
+journal/decisions/coverage.md has the options.
 """
 
 from collections.abc import Callable

@@ -1,6 +1,7 @@
 """The work clock: a deterministic substitute for the CPU time of this process.
 
-A unit of work is a microsecond of the reference core (journal/work-clock.md). The runtimes and the simulator
+A unit of work is a microsecond of the reference core
+(journal/decisions/work-clock.md). The runtimes and the simulator
 advance the clock for whatever they execute. Equal calls take equal work on every host, so a task that is
 bounded by work remains a pure function of its request. Only one thread at a time may measure work.
 """

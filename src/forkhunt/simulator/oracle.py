@@ -1,4 +1,7 @@
-"""The oracle: a pure function from finalizations and wipes to divergences (journal/simulator.md)."""
+"""The oracle: a pure function from finalizations and wipes to divergences.
+
+See journal/decisions/simulator.md.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence

@@ -1,4 +1,4 @@
-# Writes $1/overlay.json, which changes six files of Go's standard library for speed (journal/tendermint.md).
+# Writes $1/overlay.json, which changes six files of Go's standard library for speed (journal/decisions/tendermint.md).
 directory=$1 source=$GOROOT/src
 mkdir -p "$directory"
 

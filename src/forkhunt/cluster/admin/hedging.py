@@ -1,4 +1,6 @@
-"""Sends a blocking request to further coordinators while it is slow (journal/slow-recovery-from-a-stall.md).
+"""Sends a blocking request to further coordinators while it is slow.
+
+See journal/bugs/slow-recovery-from-a-stall.md.
 
 A request in flight needs a connection of its own. Those that pile up during a fault are all served when it
 ends, so their number decides how long the next queries wait.

@@ -112,7 +112,8 @@ MIN_SAMPLES_PER_CLASS: Final = 3
 ANALYSIS_SHARE: Final = 0.1
 # From this multiple of that share, most samples wait after one such analysis, so that the search goes on.
 MAX_ANALYSIS_LOAD: Final = 2
-# The limits of samples from `MAX_ANALYSIS_LOAD` on. Costs are in events times atoms (journal/signatures.md).
+# The limits of samples from `MAX_ANALYSIS_LOAD` on. Costs are in events times atoms
+# (journal/decisions/signatures.md).
 MAX_OVERLOAD_SAMPLE_COST: Final = 3_000_000
 # A small hit that fits no known cause is the likeliest to have a new one, and the cheapest to analyze.
 SMALL_SAMPLE_COST: Final = 300_000

@@ -23,7 +23,7 @@ async def accept_connections(
     """Accept connections for the duration of the block, and then close `listener`.
 
     The event loop's own server accepts a whole backlog at once. When a fleet connects, one iteration then
-    takes seconds, every request times out, and the retries sustain the overload (journal/fleet.md).
+    takes seconds, every request times out, and the retries sustain the overload (journal/decisions/fleet.md).
     """
     loop = asyncio.get_running_loop()
     handshakes: set[asyncio.Task[Any]] = set()

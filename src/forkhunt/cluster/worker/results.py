@@ -1,6 +1,6 @@
 """Reduces what executors return to what a worker submits, whose size must not grow with the hits.
 
-A unit is a pure function, so a digest stands for the hits that it omits (journal/hit-storage.md).
+A unit is a pure function, so a digest stands for the hits that it omits (journal/decisions/hit-storage.md).
 """
 
 import random

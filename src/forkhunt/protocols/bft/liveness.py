@@ -6,7 +6,7 @@ from forkhunt.simulator.run import get_faulty_nodes
 
 
 def can_stay_stalled(scenario: Scenario, state: StalledState, max_round: int) -> bool:
-    """Implement `is_stall_allowed` (journal/shared-halt-after-a-fault.md)."""
+    """Implement `is_stall_allowed` (journal/bugs/shared-halt-after-a-fault.md)."""
     highest_height = max(state.heights.values())
     rounds = {
         state.rounds[node]

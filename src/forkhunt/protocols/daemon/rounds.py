@@ -1,4 +1,4 @@
-"""Plans the rounds of one height for daemons that log Tendermint votes (journal/daemon-search.md).
+"""Plans the rounds of one height for daemons that log Tendermint votes (journal/decisions/daemon-search.md).
 
 Streams are opaque and nodes relay votes, so a rule cannot withhold one vote. It can only cut a group off
 at a logged one. Two groups each form a quorum with the same pivot nodes, and take turns to reach them.

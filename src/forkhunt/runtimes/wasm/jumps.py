@@ -2,7 +2,7 @@
 
 Go compiles each function to `loop; block ...; block; local.get PC; br_table`, and each jump to
 `i32.const TARGET; local.set PC; br LOOP`. A jump whose target block is still open can branch to it
-directly, which saves an indirect jump and a fuel check. See journal/wasm-runtime.md.
+directly, which saves an indirect jump and a fuel check. See journal/decisions/wasm-runtime.md.
 
 A `dispatch` array holds the fields below. A level counts the blocks that are open, itself included.
 """

@@ -1,4 +1,4 @@
-"""Records the code paths of a failure (journal/two-bugs-of-one-assertion.md)."""
+"""Records the code paths of a failure (journal/bugs/two-bugs-of-one-assertion.md)."""
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable

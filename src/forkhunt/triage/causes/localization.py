@@ -20,7 +20,8 @@ from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.interventions import SearchResult
 from forkhunt.triage.causes.replays import BuildReplayer, list_unchanged_functions
 
-# Weights, which were chosen on labelled hits (journal/signatures.md). An exact intervention weighs 1.
+# Weights, which were chosen on labelled hits
+# (journal/decisions/signatures.md). An exact intervention weighs 1.
 _BROKEN_COUNT_SCALE: Final = 8
 _CALLER_WEIGHT: Final = 0.7
 _FEATURE_WEIGHT: Final = 0.3

@@ -1,4 +1,6 @@
-"""The one place that decides what the runs of a task mean for the verdict (journal/observation-sink.md).
+"""The one place that decides what the runs of a task mean for the verdict.
+
+See journal/decisions/observation-sink.md.
 
 The simulator publishes every run, so the sink also sees those of experiments. It notes one observation of
 each identity, and follows them up after each run of the search. Those checks publish their own runs in turn.

@@ -1,4 +1,7 @@
-"""Tells a stall or lag that builds cause from those of the protocol itself (journal/broken-builds.md)."""
+"""Tells a stall or lag that builds cause from those of the protocol itself.
+
+See journal/decisions/broken-builds.md.
+"""
 
 import math
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""The experiments that tie a stall to a build (journal/broken-builds.md).
+"""The experiments that tie a stall to a build (journal/decisions/broken-builds.md).
 
 A stall often depends on timing, which every client draws differently, so one run without the suspect shows
 little. The trials repeat the scenario with other timing, with the suspect and without it.

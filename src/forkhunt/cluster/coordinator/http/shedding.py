@@ -1,4 +1,4 @@
-"""Bounds the queries that wait for a majority (journal/slow-recovery-from-a-stall.md).
+"""Bounds the queries that wait for a majority (journal/bugs/slow-recovery-from-a-stall.md).
 
 They are all answered when an outage ends, and the queries that follow wait behind them.
 """

@@ -1,4 +1,4 @@
-"""How much of its duration a campaign has used (journal/gate-evidence.md)."""
+"""How much of its duration a campaign has used (journal/decisions/gate-evidence.md)."""
 
 from collections import Counter
 from collections.abc import Iterable

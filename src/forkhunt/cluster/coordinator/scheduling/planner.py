@@ -1,4 +1,4 @@
-"""Decides which tasks to run next, and how large new units are (journal/cluster-scheduling.md)."""
+"""Decides which tasks to run next, and how large new units are (journal/decisions/cluster-scheduling.md)."""
 
 import math
 from collections import Counter

@@ -1,4 +1,7 @@
-"""Divides the fleet between build sets, so that no work of one starves another (journal/fleet-shares.md)."""
+"""Divides the fleet between build sets, so that no work of one starves another.
+
+See journal/bugs/fleet-shares.md.
+"""
 
 import math
 from collections import Counter, defaultdict

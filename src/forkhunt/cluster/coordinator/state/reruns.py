@@ -1,4 +1,4 @@
-"""The kept scenarios, and the reruns of them that each build set owes (journal/gate-evidence.md).
+"""The kept scenarios, and the reruns of them that each build set owes (journal/decisions/gate-evidence.md).
 
 A series only grows, in the order of one stream, so all coordinators divide it into the same chunks. A
 chunk is one task on every other build set. Such tasks are derived from cursors, and never stored.

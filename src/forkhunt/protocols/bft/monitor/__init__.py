@@ -1,1 +1,1 @@
-"""Checks each honest node against the safety rules of Tendermint (journal/rule-monitor.md)."""
+"""Checks each honest node against the safety rules of Tendermint (journal/decisions/rule-monitor.md)."""

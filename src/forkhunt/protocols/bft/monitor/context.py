@@ -1,6 +1,7 @@
 """Describes a failed check by the conditions in the faulty node's history that a bug could depend on.
 
-Every hit of a bug has the conditions that the bug needs, and some have more (journal/rule-monitor.md).
+Every hit of a bug has the conditions that the bug needs, and some have more
+(journal/decisions/rule-monitor.md).
 """
 
 from collections import defaultdict

@@ -1,4 +1,7 @@
-"""Draws rounds of which the target node sees any part, and then probes its lock (journal/stages.md)."""
+"""Draws rounds of which the target node sees any part, and then probes its lock.
+
+See journal/decisions/stages.md.
+"""
 
 from typing import Final
 
