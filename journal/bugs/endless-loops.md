@@ -8,7 +8,7 @@ Errors that blame no client had replaced some `busy loop` reports. Campaigns wit
 |---|---|
 | It counts for ever after a restart. | The campaign ended after 0 of 30 scenarios with `task failed 3 times`. It gave no scenario, so no later release would have been tested with one. |
 | It makes calls for ever after its clock jumps by over 100 seconds. | `clean` after 300 scenarios. The search had replaced each such jump with one minute. |
-| It meets any such error in a variant of an earlier report (found by reading, then tested). | The error was dropped, together with those of scenarios that the plug-in rejects. |
+| It meets any such error in a variant of an earlier report, or in an experiment on a stall (found by reading, then tested). | The error was dropped, together with those of scenarios that the plug-in rejects. |
 
 ## CPU time
 

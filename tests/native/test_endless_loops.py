@@ -17,6 +17,7 @@ from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import ClockSkewError, StepError
 from forkhunt.runtimes.native import sandbox
+from forkhunt.triage.detection import stall_attribution
 
 CRASH = Crash(at=Match(time_ms=400), nodes=(1,), down_ms=100)
 SKEW = Skew(at=Match(time_ms=400), nodes=(1,), offset_ms=3_600_000)
@@ -91,6 +92,12 @@ def test_error_in_a_variant_of_an_earlier_report_fails_the_unit(tmp_path):
 
     with pytest.raises(StepError, match="unsupported system call: fork"):
         run_variants()
+
+
+def test_error_in_an_experiment_on_a_stall_is_not_taken_for_a_recovery(tmp_path):
+    run = run_daemon(tmp_path, "fork restart")
+    with pytest.raises(StepError, match="unsupported system call: fork"):
+        stall_attribution._find_missing_recovery(run.simulator, add_rules(run, CRASH))
 
 
 @pytest.mark.slow

@@ -5,9 +5,8 @@ from typing import Final
 
 from forkhunt.fuzzer.neighbors import NeighborGenerator
 from forkhunt.fuzzer.unit import SearchUnit
-from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.runtimes.interface import StepError
+from forkhunt.simulator.simulator import suppress_scenario_errors
 
 # Every stage of a unit gets at least one run. In all units, that would exceed its share for slow builds.
 _UNIT_PROBABILITY: Final = 0.2
@@ -29,12 +28,9 @@ class RegressionStage:
         """Run one variant of one earlier scenario."""
         unit = self._unit
         encoded = self._random.choice(unit.request.regressions)
-        try:
+        # The test of its fix reports a scenario that the plug-in rejects.
+        with suppress_scenario_errors():
             parent = decode_scenario(encoded, unit.simulator.protocol)
             variant = NeighborGenerator(self._random, unit.simulator, [parent]).generate_variant()
             trial = unit.run_scenario(variant, has_shadows=unit.feedback.shadows)
             unit.counter.add_run(*trial, is_unique=False, is_small=True)
-        except InputError as error:
-            # The test of its fix reports a scenario that the plug-in rejects, but not a variant's error.
-            if isinstance(error, StepError):
-                raise

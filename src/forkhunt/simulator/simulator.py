@@ -12,7 +12,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.runtimes.interface import Runtime
+from forkhunt.runtimes.interface import Runtime, StepError
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.work_clock import (
     TICKS_ADDRESS,
@@ -218,6 +218,16 @@ def suppress_step_errors() -> Iterator[None]:
         yield
     finally:
         _suppresses_errors.reset(token)
+
+
+@contextmanager
+def suppress_scenario_errors() -> Iterator[None]:
+    """End the block at an invalid scenario. A `StepError` propagates, because it must forbid `clean`."""
+    try:
+        yield
+    except InputError as error:
+        if isinstance(error, StepError):
+            raise
 
 
 def _observe_run(run: Run, reason: int, observers: Sequence[Observer]) -> RunResult:

@@ -5,14 +5,12 @@ See journal/decisions/broken-builds.md.
 
 import math
 from collections.abc import Sequence
-from contextlib import suppress
 
 from msgspec import structs
 
 from forkhunt.model import abi
 from forkhunt.model.blame import decide_blame
 from forkhunt.model.campaign import MIN_DAEMON_NODES, MIN_NODES
-from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
     Crash,
@@ -25,7 +23,7 @@ from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
-from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.simulator import Simulator, suppress_scenario_errors
 from forkhunt.triage import tuning
 from forkhunt.triage.detection.forbidden_stalls import find_forbidden_stall
 from forkhunt.triage.detection.stall_trials import StallTrials, create_specific_stall
@@ -82,7 +80,7 @@ def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
     for rules in ((), *((workload.rules[index],) for index in fired)):
         default = _create_default_scenario(simulator.protocol, scenario, *rules)
         uniform = (create_uniform_scenario(default, name) for name in simulator.client_names)
-        with suppress(InputError):  # The transaction needs its genesis.
+        with suppress_scenario_errors():  # The transaction needs its genesis.
             result = simulator.run(default)
             # A build that fails there does not go on either, and has a report of its own.
             if _is_halted(result) and all(
@@ -158,7 +156,7 @@ def _find_missing_recovery(simulator: Simulator, scenario: Scenario) -> Stall | 
             _create_default_scenario(simulator.protocol, scenario, *select_rules(scenario, *rule_types).rules)
             for rule_types in (workload, (*workload, *TRANSIENT_FAULTS))
         )
-        with suppress(InputError):  # A transaction needs its genesis.
+        with suppress_scenario_errors():  # A transaction needs its genesis.
             result = simulator.run(faulty)
             if not is_stalled(result):
                 continue
