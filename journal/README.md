@@ -83,7 +83,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [A cut-off coordinator added a unit to a settled campaign](bugs/unit-saved-after-settlement.md) |
 | 2027-01-09 | [A daemon that rejected every transaction was `fixed`](bugs/rejected-transactions.md) |
 | 2027-01-09 | [A daemon's `query` never read a rewritten height again](bugs/rewritten-heights.md) |
-| 2027-01-09 | [A daemon's failure was fixed by rewording its log line](bugs/reworded-failure-line.md) |
+| 2027-01-09 | [A daemon's failure was fixed by rewording its log line](bugs/reworded-failure-line.md) (superseded) |
 | 2027-01-09 | [A daemon's report was fixed by renaming a file or rewording a log line](bugs/reports-hidden-by-a-release.md) |
 | 2027-01-09 | [A damaged build in a worker's cache was stored as a rejected scenario](bugs/damaged-build-read-as-a-rejected-scenario.md) |
 | 2027-01-09 | [A damaged copy of a build ran with default settings](bugs/damaged-build-ran-with-defaults.md) |
@@ -100,7 +100,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [A limited reader got the id of another client's finding](bugs/link-to-a-hidden-finding.md) |
 | 2027-01-09 | [A limited reader saw no waivers, and links to hidden findings](bugs/limited-readers-and-waivers.md) |
 | 2027-01-09 | [A long campaign counted too few scenarios with two schedulers](bugs/undercount-with-two-schedulers.md) |
-| 2027-01-09 | [A longer timeout passed for a fix](bugs/longer-timeout-as-a-fix.md) |
+| 2027-01-09 | [A longer timeout passed for a fix](bugs/longer-timeout-as-a-fix.md) (superseded) |
 | 2027-01-09 | [A new entry in `variants` fixed a finding](bugs/daemon-variant-indexes.md) |
 | 2027-01-09 | [A process that the host killed could count as a client failure](bugs/killed-process-as-client-failure.md) |
 | 2027-01-09 | [A recheck named a fixed build beside its faulty previous release](bugs/recheck-names-a-fixed-release.md) (superseded) |
@@ -114,7 +114,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [A rerun omitted its upgrade, and the gate said `clean`](bugs/omitted-upgrades.md) |
 | 2027-01-09 | [A restore lost a unit's early candidates, and the unit still completed](bugs/evidence-sent-ahead-of-a-restore.md) |
 | 2027-01-09 | [A restore made coordinators reject divergences that workers still held](bugs/results-of-tasks-lost-in-a-restore.md) |
-| 2027-01-09 | [A rollback to a release with the same bug was `fixed`](bugs/rollback-as-a-fix.md) |
+| 2027-01-09 | [A rollback to a release with the same bug was `fixed`](bugs/rollback-as-a-fix.md) (superseded) |
 | 2027-01-09 | [A rule at a misspelled event never fired](bugs/misspelled-event.md) |
 | 2027-01-09 | [A run ended before the restart that its scenario asked for](bugs/restart-after-the-last-height.md) |
 | 2027-01-09 | [A scenario limit was exceeded without a partition](bugs/scenario-limit-with-two-schedulers.md) |
@@ -153,18 +153,18 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [An event's name in a daemon description had to be in lower case](bugs/event-name-letter-case.md) |
 | 2027-01-09 | [An inconclusive rerun in flight during a restore made the gate fail for ever](bugs/rerun-of-a-lost-chunk.md) |
 | 2027-01-09 | [An unreadable cache file failed every task](bugs/unreadable-cache-file.md) |
-| 2027-01-09 | [An upgrade between two rebuilds of the faulty code passed for a fix](bugs/upgrade-between-rebuilds.md) |
+| 2027-01-09 | [An upgrade between two rebuilds of the faulty code passed for a fix](bugs/upgrade-between-rebuilds.md) (superseded) |
 | 2027-01-09 | [An upgrade into a build without vote lines accused the correct one](bugs/upgrade-into-a-silent-build.md) |
 | 2027-01-09 | [An upgrade lost the new release's initial files](bugs/initial-files-after-an-upgrade.md) |
 | 2027-01-09 | [Another bug could make a fixed finding `inconclusive`](bugs/unrelated-hits-in-a-recheck.md) |
-| 2027-01-09 | [Another report erased an `inconclusive` rerun](bugs/doubts-beside-other-reports.md) |
-| 2027-01-09 | [Any changed vote proved a fix](bugs/test-of-a-fix.md) |
+| 2027-01-09 | [Another report erased an `inconclusive` rerun](bugs/doubts-beside-other-reports.md) (superseded) |
+| 2027-01-09 | [Any changed vote proved a fix](bugs/test-of-a-fix.md) (superseded) |
 | 2027-01-09 | [Any report gave a limited reader every build](bugs/builds-through-any-report.md) |
 | 2027-01-09 | [Backups and restores were not verified](bugs/unverified-backups.md) |
 | 2027-01-09 | [Builds that all halted after a fault did not block](bugs/shared-halt-after-a-fault.md) (partly superseded) |
 | 2027-01-09 | [Campaigns end long after their duration](bugs/campaigns-that-end-late.md) |
 | 2027-01-09 | [Chance decided which packed daemon a release replaced](bugs/similarity-of-packs.md) |
-| 2027-01-09 | [Client names and `release_of` decided `fixed`](bugs/successors-by-content.md) |
+| 2027-01-09 | [Client names and `release_of` decided `fixed`](bugs/successors-by-content.md) (superseded) |
 | 2027-01-09 | [Commands on an existing cluster directory](bugs/cluster-directory-commands.md) |
 | 2027-01-09 | [Concurrent analyses lost a cause, or depended on their order](bugs/concurrent-occurrences.md) |
 | 2027-01-09 | [Confirmations and audits waited for a worker that could not run them](bugs/tasks-that-waited-for-an-unable-worker.md) |
@@ -181,7 +181,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [Exported findings were readable by every local user](bugs/world-readable-bundles.md) |
 | 2027-01-09 | [Faults of the corrected system calls and vote ids](bugs/faults-of-the-corrected-calls.md) |
 | 2027-01-09 | [Findings of release 0.1.0 lost their description](bugs/first-release-summaries-cut.md) |
-| 2027-01-09 | [Hits of another bug made a timing test conclusive](bugs/hits-of-another-bug-as-a-fix.md) |
+| 2027-01-09 | [Hits of another bug made a timing test conclusive](bugs/hits-of-another-bug-as-a-fix.md) (superseded) |
 | 2027-01-09 | [Holes in a daemon's files took memory](bugs/sparse-files-in-memory.md) |
 | 2027-01-09 | [Invalid headers got no error object](bugs/invalid-http-headers.md) |
 | 2027-01-09 | [Keepalive that was set before `connect` never sent a probe](bugs/keepalive-before-connect.md) |
@@ -198,12 +198,12 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [One bad scenario skipped the valid ones in its rerun](bugs/failing-scenario-in-a-rerun.md) |
 | 2027-01-09 | [One build's failure excused the halt of the other](bugs/halt-beside-a-failure.md) |
 | 2027-01-09 | [One build's halt after a restart named every build](bugs/missing-recovery-of-one-build.md) |
-| 2027-01-09 | [One doubt on an earlier report hid the others](bugs/doubts-on-each-successor.md) |
+| 2027-01-09 | [One doubt on an earlier report hid the others](bugs/doubts-on-each-successor.md) (superseded) |
 | 2027-01-09 | [One long pause accused every correct client](bugs/long-pause.md) |
-| 2027-01-09 | [One report's test of a fix stood for another bug's](bugs/one-test-of-a-fix-for-two-reports.md) |
+| 2027-01-09 | [One report's test of a fix stood for another bug's](bugs/one-test-of-a-fix-for-two-reports.md) (superseded) |
 | 2027-01-09 | [One waiver covered another backtrace, or another assertion](bugs/waivers-of-other-backtraces.md) |
-| 2027-01-09 | [Other clock settings passed for a fix](bugs/clock-settings-as-a-fix.md) |
-| 2027-01-09 | [Other random numbers passed for a fix](bugs/random-numbers-as-a-fix.md) |
+| 2027-01-09 | [Other clock settings passed for a fix](bugs/clock-settings-as-a-fix.md) (superseded) |
+| 2027-01-09 | [Other random numbers passed for a fix](bugs/random-numbers-as-a-fix.md) (superseded) |
 | 2027-01-09 | [Other work used up a campaign's duration](bugs/duration-used-by-other-work.md) |
 | 2027-01-09 | [Overlapping merges gave inconsistent replies](bugs/overlapping-merges.md) |
 | 2027-01-09 | [Rechecks and reruns arrived faster than a campaign could run them](bugs/check-backlog.md) |
@@ -222,7 +222,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [The divergence of a large scenario became a task failure](bugs/large-results.md) |
 | 2027-01-09 | [The etcd description skipped a revision without keys](bugs/etcd-revision-without-keys.md) |
 | 2027-01-09 | [The fix of a frequent bug passed for that of a rare one in daemons, in Raft, and after a crash](bugs/restart-on-faulty-files.md) |
-| 2027-01-09 | [The fix of a frequent trap passed for that of a rare one](bugs/another-bug-proved-a-reports-fix.md) |
+| 2027-01-09 | [The fix of a frequent trap passed for that of a rare one](bugs/another-bug-proved-a-reports-fix.md) (superseded) |
 | 2027-01-09 | [The harness's own work counted as a daemon's busy loop](bugs/mapping-comparison-as-busy-loop.md) |
 | 2027-01-09 | [The history check failed on an empty rerun](bugs/empty-rerun-in-the-fake-engine.md) |
 | 2027-01-09 | [The history check missed wrong verdicts, and charged a wrong failover](bugs/history-checks-that-could-not-fail.md) |
@@ -233,7 +233,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [The minimums in `[gate]` counted repeated units, pruned results and transactions](bugs/minimums-counted-too-much.md) |
 | 2027-01-09 | [The monitor accused the receiver of a harmless certificate](bugs/certificate-without-redundant-fields.md) |
 | 2027-01-09 | [The monitor judged later heights by the initial weights](bugs/monitor-unknown-weights.md) |
-| 2027-01-09 | [The release after the true fix of two disagreeing daemons is not `clean`](bugs/release-after-the-fix-of-a-tie.md) |
+| 2027-01-09 | [The release after the true fix of two disagreeing daemons is not `clean`](bugs/release-after-the-fix-of-a-tie.md) (superseded) |
 | 2027-01-09 | [The remaining known differences from Linux](bugs/private-mappings-and-local-closes.md) |
 | 2027-01-09 | [The rerun of a hit did not finish the upgrades of its later variants](bugs/upgrade-variants-without-shadows.md) |
 | 2027-01-09 | [The scrub read cached pages](bugs/scrub-read-the-cache.md) |
@@ -241,10 +241,10 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [The test of a third-party plug-in failed by chance](bugs/plug-in-test-by-chance.md) |
 | 2027-01-09 | [The test of feedback passed by chance](bugs/feedback-test-by-chance.md) |
 | 2027-01-09 | [The test of the checkpoint's version could not fail](bugs/checkpoint-version-check.md) |
-| 2027-01-09 | [The true fix of a Tendermint script was inconclusive](bugs/fix-of-a-script-of-one-seed.md) |
-| 2027-01-09 | [The true fix of a bug of one block was inconclusive](bugs/fix-of-one-exact-block.md) |
+| 2027-01-09 | [The true fix of a Tendermint script was inconclusive](bugs/fix-of-a-script-of-one-seed.md) (superseded) |
+| 2027-01-09 | [The true fix of a bug of one block was inconclusive](bugs/fix-of-one-exact-block.md) (superseded) |
 | 2027-01-09 | [The true fix of a change that was tested beside its unpatched release never got `clean`](bugs/fix-beside-the-unpatched-release.md) |
-| 2027-01-09 | [The true fix of a second leader was inconclusive](bugs/fix-of-a-second-leader.md) |
+| 2027-01-09 | [The true fix of a second leader was inconclusive](bugs/fix-of-a-second-leader.md) (superseded) |
 | 2027-01-09 | [The upgrade from a skipped release passed for a fix](bugs/upgrade-that-skips-a-release.md) |
 | 2027-01-09 | [The user's Cargo configuration changed the Rust builds](bugs/cargo-parent-configuration.md) |
 | 2027-01-09 | [Timing variants passed because the new daemon never met the fault](bugs/variants-without-the-fault.md) |

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** A release fixed a frequent trap, kept a rare one and changed every timestamp. It was `clean`. Without the frequent trap in the earlier release, it was `incomplete`.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** C computed a wrong state root for one block interval. The next campaign had the same three files and `timer_slack_ms = 100`.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts, and a model review of the design.
 
 **How it showed.** A release dropped the sanitized variant of an unfixed C build. After a waiver of an unrelated Go panic, it was `clean`.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts. Each case gave a wrong `clean`.
 
 | How it showed | Cause | Fix |

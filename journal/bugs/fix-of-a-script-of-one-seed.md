@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the test of a fix.
 
 **How it showed.** One of four findings of `malachite-quorum.patch` stayed `inconclusive` on the unpatched builds: "other timings rarely show the bug".

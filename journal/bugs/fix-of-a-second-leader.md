@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the daemons.
 
 **How it showed.** One of two raftkv builds lost its vote in a power loss, and a term had two leaders. With that build fixed and the correct one unchanged,

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** a model developer who checked true fixes.
 
 **How it showed.** C executed one block id wrongly, at height 7. The next release fixed that, and also added 1 ms to every timestamp. The finding stayed `inconclusive`.

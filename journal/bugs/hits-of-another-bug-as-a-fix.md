@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** C had a rare and a frequent bug with one symptom. The next release fixed the frequent one, kept the rare one, and changed every block.

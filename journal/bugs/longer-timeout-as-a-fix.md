@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** C computed a wrong state root after its pause timer had fired 1,237 ms late. The next release kept that line, and its timer was 130 ms

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** a model developer who read the path from the records to the verdict.
 
 **How it showed.** Two bugs had one symptom, and shared a switch or the first line of a failure. Later builds got only the first one's minimized form.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** C computed a wrong state root for one value of its own random state. The next release kept that line and only seeded its

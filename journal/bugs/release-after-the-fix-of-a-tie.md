@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the fixes for daemons.
 
 **Symptom.** Releases 1 and 2 differed in execution, and the finding named both. The campaign on 1 and the fix, 4, was `clean`. The next, on 4 and 5, was

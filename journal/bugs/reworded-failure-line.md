@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the clients.
 
 **Symptom.** A release logged `FATAL: checkpoint is corrupt` after a crash, and kept running. The next kept the bug, logged

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** `c` and `c-previous` had one rare bug, and proposed different timestamps. The finding named `c`. The next campaign had only the file of

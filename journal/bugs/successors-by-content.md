@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester of the verdicts.
 
 **How it showed.** A finding was `fixed` and the release `clean` while the faulty file was still in it as `c-previous`; under the name `c-old` it was `blocked`. With a correct fourth

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** independent model testers of the verdicts (four cases) and a model audit of the journal (the last).
 
 | How it showed | Cause |

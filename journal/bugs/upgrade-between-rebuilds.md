@@ -2,6 +2,8 @@
 
 Date: 2027-01-09
 
+Superseded by [test-of-a-fix.md](../decisions/test-of-a-fix.md).
+
 **Found by** an independent model tester, as a lead.
 
 **How it showed.** `c` trapped on the files of `c-previous`. In the next release, both were rebuilds of the faulty `c`. The report passed its
