@@ -11,6 +11,8 @@ from forkhunt.cli.main import run_command
         (["cluster", "init", "--cluster", ""], "after '--cluster' is empty"),
         (["cluster", "init", "--data-dir="], "--data-dir is empty"),
         (["cluster", "init", "--cluster", "--json"], "--cluster needs a value"),
+        (["findings", "list", "--data-dir", "--help"], "--data-dir needs a value"),
+        (["cluster", "init", "--cluster", "-h"], "--cluster needs a value"),
         (["cluster", "backup", ""], "after 'backup' is empty"),
         (["gate", "id", "--identity", ""], "after '--identity' is empty"),
         (["replay", "b.bundle", "--export-disk", "0", "--json"], "--export-disk needs a value"),

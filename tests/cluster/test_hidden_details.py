@@ -15,6 +15,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Report
@@ -136,6 +137,34 @@ def test_limited_reader_gets_no_location_in_another_build_on_any_route(cluster, 
             exporter.export_bundle(item, tmp_path / "bundle")
             bundle = read_bundle(tmp_path / "bundle")
             assert b"secret" not in msgspec.json.encode([bundle.cause, bundle.report])
+
+
+def test_suspect_gets_no_switch_of_another_build_in_its_own_evidence(cluster, worker, monkeypatch):
+    interventions = Intervention("beta", (7,), 0), Intervention("alpha", (424242,), 0)
+    cause = structs.replace(CAUSE, evidence=Evidence("builds", "beta", "consensus", interventions))
+    monkeypatch.setattr(fake_engine, "create_cause", lambda _: cause)
+    worker.save_finding("bug")
+    [finding] = cluster.list_finding_ids()
+    issue_certificate(cluster.directory / "tls", "beta-team", "reader", "beta")
+    evidence = ClusterClient(cluster.config, "beta-team").get_finding(finding).cause.evidence
+    assert evidence.interventions == interventions[:1]
+
+
+def test_limited_reader_gets_no_build_or_coverage_of_another_client(cluster):
+    cluster.start_worker("worker-0", 1)
+    campaign = cluster.start_campaign(scenario_limit=4)
+    digest = cluster.wait_until_settled(campaign).verdict.builds["alpha"]
+    issue_certificate(cluster.directory / "tls", "beta-team", "reader", "beta")
+    for path in (f"builds/{digest}", f"recordings/{digest}"):
+        with pytest.raises(RequestError, match=r"does not exist|is not stored"):
+            cluster.send_request("coordinator-0", "beta-team", "GET", f"/v1/{path}")
+    assert b"alpha.c" in cluster.send_request(
+        "coordinator-0", "reader", "GET", f"/v1/campaigns/{campaign}/coverage"
+    )
+    for suffix in ("", f"/{campaign}", f"/{campaign}/coverage", f"/{campaign}/timeline"):
+        assert b"alpha.c" not in cluster.send_request(
+            "coordinator-0", "beta-team", "GET", f"/v1/campaigns{suffix}"
+        )
 
 
 def test_finding_that_names_no_build_is_visible_to_the_team_of_each(cluster, worker, monkeypatch):

@@ -30,7 +30,7 @@ def test_page_of_each_kind_says_whether_it_blocks(cluster, start_proxy, page):
         page.goto(f"{url}#{campaign}?item={summary.id}")
         expect(page.locator("#item h3")).to_contain_text(summary.message)
         effect = "not blocking" if summary.kind in ("stall", "lag", "slow_step") else "blocking"
-        expect(page.locator("#item-summary")).to_contain_text(f"not a divergence · {effect}")
+        expect(page.locator("#item-summary")).to_contain_text(f"a report, not a finding · {effect}")
 
 
 def test_each_suspect_owns_a_report_until_it_is_waived(cluster, start_proxy, page):

@@ -11,7 +11,7 @@ from typing import Annotated, Final
 import typer
 
 from forkhunt.cli import output
-from forkhunt.cli.missing_values import check_values
+from forkhunt.cli.missing_values import HELP_OPTIONS, check_values
 from forkhunt.cli.report_files import truncate_earlier_reports
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.files.host import HostError, check_resource_limits, check_system
@@ -43,7 +43,6 @@ COMMANDS: Final = {
 _SIMULATING_COMMANDS: Final = frozenset(
     {"demo", "run", "worker", "simulate", "replay", "minimize", "explain", "clients check", "cluster up"}
 )
-_HELP_OPTIONS: Final = frozenset({"-h", "--help"})
 # Imports create mostly objects that stay alive, which the default of 700 would scan many times.
 _COLLECTION_THRESHOLD: Final = 50_000
 
@@ -69,7 +68,7 @@ def main() -> None:
 def run_command(arguments: Sequence[str]) -> int:
     """Run the command line `arguments` and return the exit code. No failure returns 0 or 1."""
     try:
-        if arguments and arguments[0] == "gate" and not _HELP_OPTIONS & set(arguments):
+        if arguments and arguments[0] == "gate" and set(arguments).isdisjoint(HELP_OPTIONS):
             truncate_earlier_reports(arguments)
         _check_host(arguments)
         command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
@@ -93,7 +92,7 @@ def _check_host(arguments: Sequence[str]) -> None:
         return
     check_system()
     is_simulating = _SIMULATING_COMMANDS & {arguments[0], " ".join(arguments[:2])}
-    if is_simulating and not _HELP_OPTIONS & set(arguments):
+    if is_simulating and set(arguments).isdisjoint(HELP_OPTIONS):
         from forkhunt.files.cache import get_executable_cache_directory
 
         check_resource_limits()
@@ -135,7 +134,7 @@ def _create_app(requested_name: str | None) -> typer.Typer:
         callback=_handle_options,
         add_completion=False,
         rich_markup_mode=None,
-        context_settings={"help_option_names": ["-h", "--help"]},
+        context_settings={"help_option_names": list(HELP_OPTIONS)},
     )
     for name, (target, summary) in COMMANDS.items():
         command = resolve_name(f"forkhunt.cli.{target}") if name == requested_name else _reject_command

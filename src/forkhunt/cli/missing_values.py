@@ -2,11 +2,13 @@
 
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import Any
+from typing import Any, Final
 
 from typer.core import TyperGroup, TyperOption
 
 from forkhunt.model.errors import InputError
+
+HELP_OPTIONS: Final = ("-h", "--help")
 
 
 def check_values(command: Any, arguments: Sequence[str]) -> None:
@@ -14,7 +16,8 @@ def check_values(command: Any, arguments: Sequence[str]) -> None:
     for argument in arguments:
         if isinstance(command, TyperGroup):
             command = command.commands.get(argument, command)
-    options = {name: item for item in command.params if isinstance(item, TyperOption) for name in item.opts}
+    parameters = (*command.params, TyperOption(param_decls=list(HELP_OPTIONS), is_flag=True))
+    options = {name: item for item in parameters if isinstance(item, TyperOption) for name in item.opts}
     option, remaining_count = "", 0
     for previous, argument in pairwise(("forkhunt", *arguments)):
         if not argument:

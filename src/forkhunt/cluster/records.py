@@ -70,6 +70,12 @@ class FixCheck(Record):
     assumed_keys: tuple[str, ...] = ()
 
     @property
+    def has_recurrence(self) -> bool:
+        """Whether the new builds showed the bug, or its symptom in a run that gives no report."""
+        reasons = self.result.reasons
+        return self.result.status == "reproduces" or any(item.code == "same_symptom" for item in reasons)
+
+    @property
     def required_keys(self) -> frozenset[str]:
         """The keys that a closure or another fix must accept. An inconclusive check has at least one."""
         if self.result.status == "inconclusive":
@@ -90,7 +96,9 @@ class Payload(BaseRecord):
 class CampaignStarted(BaseRecord):
     """Its builds were saved first. `id` is stored, because a later release may hash `spec` differently.
 
-    `sequence_number` exceeds that of every campaign that its writer knew.
+    `sequence_number` exceeds that of every campaign that its writer knew. A campaign that only registers
+    builds which a restore has lost has `restored_sequence_number` instead, so that it supersedes no other.
+    `releases` has the highest declared release of each client.
     """
 
     id: str
@@ -100,6 +108,8 @@ class CampaignStarted(BaseRecord):
     started_at: float
     request_id: str | None = None
     sequence_number: int = 0
+    restored_sequence_number: int = 0
+    releases: tuple[tuple[str, tuple[int, ...]], ...] = ()
 
 
 class CampaignClosed(BaseRecord):

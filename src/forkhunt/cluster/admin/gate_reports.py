@@ -58,7 +58,7 @@ def format_junit(report: GateReport) -> str:
     for finding in report.findings:
         add_case("findings", finding.id, "failure", finding.summary, format_finding(finding))
     for item in report.reports:
-        message = f"{format_report_title(item.kind, item.client)}: not a divergence"
+        message = f"{format_report_title(item.kind, item.client)}: a report, not a finding"
         add_case(f"reports.{item.kind}", item.id, "skipped", message, item.message)
     for waiver in verdict.waivers:
         add_case(

@@ -103,7 +103,7 @@ function describeReport({ id, report }, summary, earlier, verdict) {
   const effect = summary ? getGateEffect(summary) : earlier ? "found on other builds" : "does not concern this campaign's builds";
   return [
     createElement("h3", earlier ? createBadge(earlier.status) : "", createBadge(report.kind), title),
-    createElement("p.muted", `${id} · not a divergence · ${effect}`),
+    createElement("p.muted", `${id} · a report, not a finding · ${effect}`),
     ...(earlier ? describeFix(earlier, verdict) : []),
     createParentLink("It has the cause of ", summary?.merged_into),
     backtrace.length ? createElement("pre", backtrace.join("\n")) : "",
@@ -131,11 +131,14 @@ export async function updateItem(requestedId, campaign, signal) {
   const earlier = earlierReports.find((report) => report.id === id);
   const summary = reports.find((report) => report.id === id);
   const { status, is_tie: isTie } = detail.finding ?? earlier ?? {};
+  // If the runs contradict a fix, the verdict gives another next step than a closure.
+  const nextStep = campaign.verdict.reasons.find((reason) => reason.item === id)?.command;
+  const offersClosure = status === "inconclusive" && (!nextStep || /^forkhunt findings close /.test(nextStep));
   const commands = {
     "Export": `forkhunt findings export ${id}${detail.occurrences?.length > 1 ? ` --campaign ${campaign.id}` : ""}`,
     "Replay": replay,
     "Test a fix": `${replay} --builds campaign.toml`,
-    ...(status === "inconclusive" ? { "Close (admin)": `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
+    ...(offersClosure ? { "Close (admin)": `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
     ...(isTie || (earlier?.clients ?? summary?.suspects)?.length > 1 ? { "Name the culprit (admin)": `forkhunt findings blame ${id} BUILD --reason TEXT` } : {}),
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
   };

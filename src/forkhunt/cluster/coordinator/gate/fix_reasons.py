@@ -13,8 +13,37 @@ from forkhunt.model.fix_messages import format_fix_reason
 
 # With these the bug probably remains, so the next step is to replay it, and not to close it.
 _CONTRADICTING_CODES: Final = frozenset(("same_symptom", "repeated_output", "shadow_dispute", "substitution"))
+# With these the builds are shown to have the problem or its file, and a closure would accept that for ever.
+_UNCLOSABLE_CODES: Final = frozenset(("same_symptom", "unchanged_culprit"))
 _REOPENED_CODE: Final = "reopened"
 _REOPENED_MESSAGE: Final = "the bug returned after its fix or closure, and this fix has no evidence yet"
+# By code, for CI logs and limited readers. These texts have no seed, height, kind or event.
+_SUMMARIES: Final = {
+    "same_cause": "the bug still occurs",
+    "divergence": "these builds diverge",
+    "blocking_report": "these builds have a blocking report",
+    "rejected": "a stored scenario cannot run",
+    "unreproduced": "the old builds no longer show the bug",
+    "unchanged_culprit": "the faulty file is unchanged",
+    "no_successor": "no build belongs to the faulty client",
+    "shadow_dispute": "a new build fails or disagrees on the old inputs",
+    "substitution": "a new build has a problem among the old builds",
+    "repeated_output": "a new build repeats the suspected output",
+    "same_symptom": "the symptom still occurs",
+    "tie": "the culprit is unknown",
+    "missing_sanitizer": "a sanitized variant is missing",
+    "missed_nodes": "the run no longer gets as far",
+    "missed_rules": "a fault no longer fires",
+    "missed_transactions": "the old transactions are not accepted",
+    "missed_request": "a request no longer works",
+    "missed_votes": "the votes are no longer logged",
+    "missed_values": "a value is no longer reported",
+    "log_failure": "only a log line showed the bug",
+    "weak_evidence": "the bug did not recur, but the evidence is weak",
+    "unverified_successor": "the fix in one build lacks evidence",
+    "timeout": "the test did not finish",
+    _REOPENED_CODE: "the bug returned after its fix or closure",
+}
 
 
 def find_untestable_waivers(state: CoordinatorState, builds: BuildState) -> dict[str, Decision]:
@@ -58,11 +87,12 @@ def find_inconclusive_fixes(
         owners = f" ({', '.join(clients)})" if clients else ""
         title = f"the fix of {item}{owners} is inconclusive"
         counts = format_counts(checks)
+        summaries = dict.fromkeys(_SUMMARIES.get(code, code) for code, _ in codes)
         yield Reason(
             "inconclusive",
             f"{title}: {'; '.join(describe_checks(checks))}; {counts}",
             subject,
-            summary=f"{title}: {', '.join(dict.fromkeys(code for code, _ in codes))}; {counts}",
+            summary=f"{title}: {'; '.join(summaries)}; {counts}",
             item=item,
             clients=clients,
             command=_format_command(campaign, item, {code for code, _ in codes}),
@@ -72,9 +102,15 @@ def find_inconclusive_fixes(
 def _format_command(campaign: CampaignState, item: str, codes: set[str]) -> str:
     if codes & _CONTRADICTING_CODES:
         return f"forkhunt findings export {item}"
-    if "tie" in codes:
+    if codes & {"tie", "unchanged_culprit"}:
         return f"forkhunt findings blame {item} BUILD --reason TEXT"
     return f"forkhunt findings close {item} --campaign {campaign.id} --reason TEXT"
+
+
+def find_closure_obstacle(checks: Iterable[FixCheck]) -> str | None:
+    """Return a clause that says why no closure may accept the open `checks`, if there is a reason."""
+    reasons = (reason for check in checks for reason in check.result.reasons)
+    return min((format_fix_reason(item) for item in reasons if item.code in _UNCLOSABLE_CODES), default=None)
 
 
 def describe_checks(checks: Iterable[FixCheck]) -> list[str]:

@@ -1,7 +1,7 @@
 """Which fixes are accepted on a build set (journal/decisions/closures.md).
 
 A closure, or a fix with evidence, accepts the keys of a `FixResult`. It holds for its own digests, and for
-those that got their first campaign later, until the item returns.
+those that got their first campaign later and declare no lower release, until the item returns.
 """
 
 from collections.abc import Iterator
@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from forkhunt.cluster.api import Decision, FindingStatus, is_report_id
 from forkhunt.cluster.coordinator.state import rechecks
-from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
+from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import FixCheck, ReportAdded
 
 
@@ -96,13 +96,41 @@ def _is_inherited(state: CoordinatorState, item: str, source: str, builds: Build
     report, affected = find_tested_report(state, item), state.fixes.affected_digest_keys
     digest_keys = affected.get(item, set()) | affected.get(report.fingerprint if report else "", set())
     end = _get_release_order(state, builds.digest_key)
-    earlier = [order for key in digest_keys if (order := _get_release_order(state, key)) <= end]
-    return bool(earlier) and max(earlier) < _get_release_order(state, source) < end
+    earlier = {key: order for key in digest_keys if (order := _get_release_order(state, key)) <= end}
+    if not (earlier and max(earlier.values()) < _get_release_order(state, source) < end):
+        return False
+    # The campaigns of several branches alternate, so their order can contradict the declared releases.
+    pairs = [*((key, source) for key in earlier), (source, builds.digest_key)]
+    lowered = set().union(*(_find_lowered_clients(state, *pair) for pair in pairs))
+    return not lowered or lowered.isdisjoint(_find_culprit_clients(state, item, source) or lowered)
+
+
+def _find_lowered_clients(state: CoordinatorState, old_key: str, new_key: str) -> set[str]:
+    """Return the clients that declare a lower release on the digest key `new_key` than on `old_key`."""
+    old, new = (_get_first_campaign(state, key).releases for key in (old_key, new_key))
+    return {client for client in old.keys() & new.keys() if new[client] < old[client]}
+
+
+def _find_culprit_clients(state: CoordinatorState, item: str, digest_key: str) -> set[str]:
+    return {
+        client
+        for builds in state.get_activity().by_digest_key[digest_key]
+        if item in builds.rechecks
+        for check in builds.rechecks[item].checks
+        for client in check.result.clients
+    }
 
 
 def _get_release_order(state: CoordinatorState, digest_key: str) -> tuple[int, float, str]:
-    return min(
-        campaign.get_start_order()
-        for builds in state.get_activity().by_digest_key[digest_key]
-        for campaign in state.campaign_index.list_campaigns(builds.id)
-    )
+    return _rank_campaign(_get_first_campaign(state, digest_key))
+
+
+def _get_first_campaign(state: CoordinatorState, digest_key: str) -> CampaignState:
+    all_builds = state.get_activity().by_digest_key[digest_key]
+    campaigns = (item for builds in all_builds for item in state.campaign_index.list_campaigns(builds.id))
+    return min(campaigns, key=_rank_campaign)
+
+
+def _rank_campaign(campaign: CampaignState) -> tuple[int, float, str]:
+    """Builds that a restore has lost are later than all in its backup."""
+    return campaign.sequence_number or campaign.restored_sequence_number, campaign.started_at, campaign.id

@@ -54,13 +54,16 @@ def restrict_cause(cause: Cause, client: str | None) -> Cause:
     if client is None:
         return cause
     summary, evidence = cause.summary, cause.evidence
+    if evidence:
+        # A switch is an index of a branch, which anyone with the build can turn into a location.
+        interventions = tuple(item for item in evidence.interventions if item.client == client)
+        evidence = structs.replace(evidence, interventions=interventions)
     if cause.locations and cause.locations[0].client != client:
         summary = summary.partition(" (")[0]  # It ends with the first function, in parentheses.
     return structs.replace(
         cause,
         summary=summary,
         locations=tuple(item for item in cause.locations if item.client == client),
-        # A switch is an index of a branch, which anyone with the build can turn into a location.
         evidence=evidence if evidence and evidence.client == client else None,
         failure=cause.failure if client in cause.clients else "",
     )

@@ -91,6 +91,10 @@ def _create_closure(state: CoordinatorState, decision: Decision, campaign: Campa
             f"its status is {assessments[0].status}" if assessments and not checks else "it is not tested"
         )
         raise RequestError(409, f"{item} needs no closure on the builds of {campaign.id}: {status}")
+    if obstacle := fix_reasons.find_closure_obstacle(checks):
+        raise RequestError(
+            409, f"{item} cannot be closed: {obstacle}; fix the build, or waive the reason for these builds"
+        )
     return structs.replace(
         decision,
         target=all_builds[0].digest_key,

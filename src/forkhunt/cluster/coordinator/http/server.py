@@ -323,10 +323,20 @@ class Coordinator:
                 validation.validate_runtime(name, build, path)
                 await asyncio.to_thread(validation.validate_upgrades, spec, name, path)
                 await self._builds.save_build(build.digest)
+            releases = await asyncio.to_thread(
+                validation.read_releases, dict(zip(builds, paths, strict=True))
+            )
             build_set = spec.build_set.get_id()
             await self._save_record(
                 records.CampaignStarted(
-                    campaign_id, build_set, spec, call.identity.name, time.time(), request_id, sequence_number
+                    campaign_id,
+                    build_set,
+                    spec,
+                    call.identity.name,
+                    time.time(),
+                    request_id,
+                    sequence_number,
+                    releases=releases,
                 ),
                 call,
             )

@@ -1,6 +1,6 @@
 """Applies the rules of campaign and scenario files to requests, which need not come from a file."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -12,7 +12,7 @@ from forkhunt.model.campaign import CAMPAIGN_VERSION, convert_campaign
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import decode_structure
 from forkhunt.model.scenario_validation import validate_clients, validate_header
-from forkhunt.model.settings import split_trailer
+from forkhunt.model.settings import parse_release, split_trailer
 
 
 def validate_spec(spec: CampaignSpec) -> None:
@@ -51,6 +51,17 @@ def validate_upgrades(spec: CampaignSpec, name: str, path: Path) -> None:
             f"the build {name!r} does not list {min(missing)!r} as a source of upgrades, so reruns would "
             "omit that pair; start this campaign with `forkhunt campaign start` of this release",
         )
+
+
+def read_releases(paths: Mapping[str, Path]) -> tuple[tuple[str, tuple[int, ...]], ...]:
+    """Return the highest declared release of each client in the builds at `paths`, which are by name."""
+    releases: dict[str, tuple[int, ...]] = {}
+    for name, path in paths.items():
+        settings = split_trailer(path.read_bytes(), repr(name))[1]
+        if settings.release and not settings.release_of:
+            client = settings.client or name
+            releases[client] = max(releases.get(client, ()), parse_release(settings.release))
+    return tuple(sorted(releases.items()))
 
 
 def validate_scenarios(scenarios: Sequence[bytes], build_set: BuildSet) -> None:

@@ -58,7 +58,14 @@ class BuildSetRecovery:
         spec = _create_spec(build_set)
         campaign = spec.get_id()
         self._log.append_record(
-            records.CampaignStarted(campaign, build_set_id, spec, SYSTEM_ACTOR, time.time())
+            records.CampaignStarted(
+                campaign,
+                build_set_id,
+                spec,
+                SYSTEM_ACTOR,
+                time.time(),
+                restored_sequence_number=len(self._state.campaigns) + 1,
+            )
         )
         self._log.append_record(records.CampaignClosed(campaign, "stopped", 0.0))
         await self._log.save_records()

@@ -100,7 +100,7 @@ def complete_recheck(state: CoordinatorState, builds: BuildState, record: record
     """Return whether `record` covers a payload that no earlier completion did."""
     if (check := record.check) is None:
         return False
-    if check.result.status == "reproduces":
+    if check.has_recurrence:
         record_affected_builds(state, check.item, builds)
     elif check.result.status == "fixed" and (keys := set(check.result.keys).difference(check.assumed_keys)):
         state.fixes.verified_keys.setdefault(check.item, {}).setdefault(builds.digest_key, set()).update(keys)

@@ -159,6 +159,10 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
     campaign = state.campaigns.setdefault(record.id, new)
     # The earlier of two copies can be a refused attempt that was saved late.
     campaign.sequence_number, campaign.started_at, _ = max(campaign.get_start_order(), new.get_start_order())
+    campaign.restored_sequence_number = max(
+        campaign.restored_sequence_number, record.restored_sequence_number
+    )
+    campaign.releases.update(record.releases)
     campaign.request_ids.update(filter(None, [record.request_id]))
     state.campaign_index.update_campaign(campaign)
     derived_id = record.spec.get_id()

@@ -70,6 +70,9 @@ class CampaignState(Struct):
     build_set: str
     started_at: float
     sequence_number: int = 0
+    # As in `CampaignStarted`.
+    restored_sequence_number: int = 0
+    releases: dict[str, tuple[int, ...]] = {}
     elapsed_s: float = 0.0
     close_reason: CloseReason | None = None
     statistics: Statistics = Statistics()
