@@ -258,18 +258,15 @@ def _find_reruns(
     """Yield unleased rechecks of reports and reruns on `builds`, of which at most `limit` run at once."""
     # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
     is_held_back = _has_finding_rechecks(builds) or _has_backlog(builds, fleet)
-    if (
-        not is_held_back
-        and _has_workers(state, fleet, builds)
-        and not reruns.is_superseded(state, builds, shares.current_keys)
-    ):
+    if not is_held_back and _has_workers(state, fleet, builds):
         limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
         rechecks = (
             None if key in fleet.leases else task for key, task in builds.get_tasks(RecheckTask).items()
         )
-        yield from filter(
-            None, islice(chain(rechecks, reruns.find_reruns(state, builds, fleet.leases)), limit)
-        )
+        # Settlement waits for the rechecks of superseded builds, and not for their reruns.
+        is_superseded = reruns.is_superseded(state, builds, shares.current_keys)
+        rerun_tasks = () if is_superseded else reruns.find_reruns(state, builds, fleet.leases)
+        yield from filter(None, islice(chain(rechecks, rerun_tasks), limit))
 
 
 def _find_regenerations(

@@ -107,7 +107,9 @@ class ActivityIndex:
     def find_open_origins(self, builds: BuildState) -> Iterator[BuildState]:
         """Yield every origin of a stored scenario that `builds` has yet to rerun, and some other origins."""
         evidence = self.get_evidence(builds)
-        if evidence.kept_batch_count - builds.kept_batch_count <= builds.rerun_batch_count:
+        # While the reducer applies a record, `builds` can have batches that `evidence` has yet to count.
+        own_batch_count, _ = self._series_sizes.get(builds.id, (0, 0))
+        if evidence.kept_batch_count - own_batch_count <= builds.rerun_batch_count:
             self._cursors[builds.id] = _OriginCursor(evidence.version)
             return
         cursor, versions = self._cursors[builds.id], evidence.change_versions
