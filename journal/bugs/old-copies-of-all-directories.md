@@ -19,3 +19,12 @@ A token that the log covers needs no valid signature, so renewing the coordinato
 covered nor authentic refuses only its own request.
 
 What remains is not detectable: a client without a token asks first, and gets the verdict of the old state.
+
+A later check through the commands found four defects of the token file, each now with a test:
+
+| Case | Before | Now |
+|---|---|---|
+| The path is a symbolic link, such as one into a CI cache | The rename replaced the link, so the next job had an old token. A device would have been replaced too. | The target is written. Anything but a regular file is refused. |
+| A client lives while another process stores a later token | It never read the file again. | Each request reads it. |
+| The home directory is inaccessible | Every command exited with 2. | A warning, as for a read-only one |
+| The user has no home directory | An internal error | The same warning |

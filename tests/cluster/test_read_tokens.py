@@ -2,7 +2,11 @@
 
 import base64
 import configparser
+import os
+import pwd
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import msgspec
@@ -132,6 +136,49 @@ def test_unwritable_token_file_is_named_and_costs_no_reply(tmp_path, caplog):
     store = read_tokens.TokenStore(tmp_path / "file/token")
     store.replace_tokens([], "a.0")
     assert store.get_tokens() == ["a.0"]
+    assert read_tokens.PATH_VARIABLE in caplog.text
+
+
+def test_running_client_sends_the_tokens_that_another_process_has_stored(tmp_path):
+    first, second = (read_tokens.TokenStore(tmp_path / "token") for _ in range(2))
+    first.replace_tokens([], "a.0")
+    assert second.get_tokens() == ["a.0"]
+
+
+def test_token_is_written_to_the_target_of_a_symbolic_link(tmp_path):
+    """A CI job links the file into its cache, and the next job has only that cache."""
+    (tmp_path / "link").symlink_to(tmp_path / "cache/token")
+    read_tokens.TokenStore(tmp_path / "link").replace_tokens([], "a.0")
+    assert read_tokens.TokenStore(tmp_path / "cache/token").get_tokens() == ["a.0"]
+
+
+def test_special_file_is_refused_and_not_replaced(tmp_path):
+    """The rename of a new token file would replace a device such as /dev/null."""
+    os.mkfifo(path := tmp_path / "token")
+    with pytest.raises(InputError, match="is not a regular file"):
+        read_tokens.TokenStore(path)
+
+
+def test_inaccessible_home_directory_costs_no_reply(tmp_path):
+    (tmp_path / "home").mkdir(0)
+    code = (
+        "import pathlib, sys; from forkhunt.cluster.transport.read_tokens import TokenStore; "
+        "TokenStore(pathlib.Path(sys.argv[1])).replace_tokens([], 'a.0')"
+    )
+    # With these capabilities, root ignores the mode.
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    command = [*prefix, sys.executable, "-c", code, tmp_path / "home/token"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    (tmp_path / "home").chmod(0o700)
+    assert (result.returncode, "cannot write" in result.stderr) == (0, True), result.stderr
+
+
+def test_user_without_a_home_directory_gets_a_warning_and_a_reply(cluster, worker, call, monkeypatch, caplog):
+    campaign = worker.run_clean_campaign()
+    monkeypatch.delenv("XDG_STATE_HOME")
+    monkeypatch.delenv("HOME", raising=False)
+    monkeypatch.setattr(pwd, "getpwuid", {}.__getitem__)
+    assert call("gate", campaign)["verdict"] == "clean"
     assert read_tokens.PATH_VARIABLE in caplog.text
 
 

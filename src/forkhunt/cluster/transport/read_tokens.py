@@ -33,13 +33,15 @@ class TokenStore:
     """Thread-safe. With a `path`, the tokens outlast the process, and other processes share them."""
 
     def __init__(self, path: Path | None = None):
-        self._path = path
+        # A rename would replace a symbolic link, and its target would keep the old tokens.
+        self._path = path = Path(os.path.realpath(path)) if path else None
         # Oldest first. Each operation on it is atomic, so the threads of a busy client queue at no lock.
         self._tokens = dict.fromkeys(_read_tokens(path) if path else ())
 
     def get_tokens(self) -> list[str]:
         """Return what the next request must carry."""
-        return list(self._tokens)
+        stored = _read_tokens(path) if (path := self._path) else ()
+        return list(dict.fromkeys([*list(self._tokens), *stored]))
 
     def replace_tokens(self, sent: Collection[str], received: str) -> None:
         """Keep the token of a reply instead of the `sent` ones."""
@@ -63,8 +65,8 @@ def _replace_tokens(tokens: dict[str, None], sent: Collection[str], received: st
         tokens.pop(token, None)
 
 
-def get_token_path(cluster: Cluster) -> Path:
-    """Return the user's file for `cluster`. It is outside that directory, which an old copy can replace."""
+def get_token_path(cluster: Cluster) -> Path | None:
+    """Return the user's file for `cluster`, if any. An old copy of that directory does not replace it."""
     if text := os.environ.get(PATH_VARIABLE):
         return Path(text)
     authority = b""
@@ -74,14 +76,21 @@ def get_token_path(cluster: Cluster) -> Path:
     # A copy of a local cluster in another directory is a cluster of its own.
     location = os.fsencode(cluster.directory.resolve()) if cluster.automatic_ports else b""
     digest = hashlib.sha256(b"".join(authority.split()) + location).hexdigest()
-    return user_state_path("forkhunt") / "tokens" / digest[:32]
+    try:
+        return user_state_path("forkhunt") / "tokens" / digest[:32]
+    except RuntimeError as error:  # The user has no home directory.
+        _logger.warning("cannot store tokens; set %s to a writable file: %s", PATH_VARIABLE, error)
+        return None
 
 
 def _read_tokens(path: Path) -> list[str]:
+    # This also holds in an inaccessible directory, in which the user can have stored nothing.
+    if not os.path.exists(path):  # noqa: PTH110
+        return []
+    if not path.is_file():
+        raise InputError(f"{path} is not a regular file; set {PATH_VARIABLE} to another file")
     try:
         tokens = path.read_text(encoding="utf-8-sig", errors="replace").split()
-    except (FileNotFoundError, NotADirectoryError):
-        return []
     except OSError as error:
         raise InputError(
             f"cannot read {path}: {error.strerror}; set {PATH_VARIABLE} to another file"

@@ -59,8 +59,9 @@ class TokenChecker:
         if not self._signer.is_authentic(content.encode(), signature):
             raise RequestError(
                 409,
-                "this client has seen records that the cluster lacks, under other certificates; if the "
-                f"cluster is new, delete the file ${PATH_VARIABLE}, or else ~/.local/state/forkhunt/tokens/",
+                "this client has seen records that the cluster lacks, under other certificates; give each "
+                f"cluster its own file ${PATH_VARIABLE}; if the cluster is new, delete that file, or else "
+                "~/.local/state/forkhunt/tokens/",
             )
         _logger.error("the storage nodes have lost records that a client had seen")
         self._log.append_record(BackupRestored(subject, 0.0))
