@@ -1,13 +1,15 @@
 """During a fault, a busy client does not pile up requests whose handshakes would delay the recovery."""
 
+import sys
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from cluster_harness import TIMEOUT_S, wait_until
 
-from forkhunt.cluster.admin import client
+from forkhunt.cluster.admin import client, hedging
 from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS, ConnectionPool
 from forkhunt.model.errors import UnavailableError
@@ -86,3 +88,27 @@ def test_storage_outage_does_not_multiply_the_requests(stopped_cluster, coordina
     assert request_count <= REQUEST_COUNT + 3 * MAX_IDLE_CONNECTIONS
     expected_count = 3 if outcome == "refusal" else 0
     assert {str(reply.exception()).count("no majority") for reply in replies} == {expected_count}
+
+
+def test_no_request_waits_for_a_thread_that_is_descheduled_in_the_caller():
+    """One request stops at each line of hedging.py until another has completed."""
+    pools, blocked_lines = [object()], []
+    caller = HedgedCaller(pools)
+    send_request = partial(caller.call_servers, pools, lambda pool: b"reply", TIMEOUT_S)
+
+    def trace_frame(frame, event, argument):
+        if frame.f_code.co_filename != hedging.__file__ or blocked_lines:
+            return None
+        (other := threading.Thread(target=send_request)).start()
+        other.join(TIMEOUT_S)
+        if other.is_alive():
+            blocked_lines.append(frame.f_lineno)
+        return trace_frame
+
+    previous = sys.gettrace()
+    sys.settrace(trace_frame)
+    try:
+        assert send_request() == b"reply"
+    finally:
+        sys.settrace(previous)
+    assert blocked_lines == []

@@ -16,10 +16,13 @@ from forkhunt.model.errors import UnavailableError
 
 
 class HedgedCaller:
-    """Knows the requests that all threads have in flight to each of `pools`."""
+    """Knows the requests that all threads have in flight to each of `pools`.
+
+    It uses only atomic list operations. Each slow request would take a lock again after each `delay_s`, so
+    the queue at that lock would feed itself (journal/bugs/lock-convoy-in-the-client.md).
+    """
 
     def __init__(self, pools: Sequence[ConnectionPool]):
-        self._lock = threading.Lock()
         # By pool: the time from which each request is overdue.
         self._deadlines: dict[ConnectionPool, list[float]] = {pool: [] for pool in pools}
 
@@ -34,8 +37,7 @@ class HedgedCaller:
                 reply: bytes | Exception = call(pool)
             except Exception as error:
                 reply = error
-            with self._lock:
-                self._deadlines[pool].remove(deadline)
+            self._deadlines[pool].remove(deadline)
             replies.put(reply)
 
         remaining = list(pools)
@@ -62,12 +64,12 @@ class HedgedCaller:
         self, pools: Sequence[ConnectionPool], deadline: float, *, is_optional: bool
     ) -> ConnectionPool | None:
         """Return the first with the fewest overdue requests. With `is_optional`, skip the full ones."""
-        with self._lock:
-            now, deadlines = time.monotonic(), self._deadlines
-            usable = (
-                item for item in pools if not is_optional or len(deadlines[item]) < MAX_IDLE_CONNECTIONS
-            )
-            pool = min(usable, key=lambda item: sum(other <= now for other in deadlines[item]), default=None)
-            if pool:
-                deadlines[pool].append(deadline)
-            return pool
+        now = time.monotonic()
+        for pool in sorted(pools, key=lambda item: sum(other <= now for other in [*self._deadlines[item]])):
+            deadlines = self._deadlines[pool]
+            # Appending before the test keeps concurrent threads from exceeding the limit together.
+            deadlines.append(deadline)
+            if not is_optional or len(deadlines) <= MAX_IDLE_CONNECTIONS:
+                return pool
+            deadlines.remove(deadline)
+        return None
