@@ -6,7 +6,7 @@ See journal/bugs/fleet-shares.md.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping
-from itertools import islice
+from itertools import chain, islice
 from typing import Final
 
 from forkhunt.cluster.coordinator import tuning
@@ -15,7 +15,15 @@ from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
 from forkhunt.cluster.coordinator.state.hints import Queue
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
-from forkhunt.cluster.tasks import RecheckTask, RerunTask, Task, count_parts
+from forkhunt.cluster.tasks import (
+    AnalyzeTask,
+    ConfirmTask,
+    MinimizeTask,
+    RecheckTask,
+    RerunTask,
+    Task,
+    count_parts,
+)
 
 _BLOCKED_SHARE: Final = "blocked"
 _OLD_SHARE: Final = "old"
@@ -32,6 +40,10 @@ def find_awaited_builds(state: CoordinatorState) -> dict[str, BuildState]:
         (key for key in hints.grace_seconds if reruns.has_tasks(state, state.builds[key])),
     )
     return {key: state.builds[key] for key in ids}
+
+
+def _is_other_release(builds: BuildState, other: BuildState) -> bool:
+    return builds.build_set.protocol == other.build_set.protocol and builds.digest_key != other.digest_key
 
 
 class Shares:
@@ -74,6 +86,13 @@ class Shares:
         served = sorted([*active.values(), *self.old_builds], key=lambda item: activity.positions[item.id])
         for builds in served:
             self._add_queues(state, fleet, builds)
+        undecided = [state.builds[queue.build_set] for queue in self._undecided_queues]
+        # The queues with minimizations for which the verdict of other builds waits, oldest first.
+        self._minimizing_queues = [
+            Queue(builds.id)
+            for builds in served
+            if builds.get_tasks(MinimizeTask) and any(_is_other_release(item, builds) for item in undecided)
+        ]
         for queue, name in self.names.items():
             for key in name, queue:
                 self._cpu_seconds[key] += state.hints.usage.get_seconds(queue)
@@ -121,20 +140,24 @@ class Shares:
             self._executor_counts[key] += executor_count
 
     def find_priority_queue(self, heads: Mapping[Queue, Task | None]) -> Queue | None:
-        """Return the oldest undecided queue whose head is a recheck or rerun, if it has under half the fleet.
+        """Return the first queue whose head delays an undecided verdict, if it has under half the fleet.
 
-        All other builds add to these checks, so an equal share can fall behind for as long as they run.
+        All other builds add to the checks, so an equal share can fall behind for as long as they run. A
+        minimization adds further checks, so those queues come first, with the tasks that precede it.
         """
-        for queue in self._undecided_queues:
-            if isinstance(heads.get(queue), RecheckTask | RerunTask):
-                counts, seconds, names = (
-                    self._executor_counts,
-                    self._cpu_seconds,
-                    {*self.names.values(), _OLD_SHARE},
-                )
-                total = sum(counts[key] for key in names), math.fsum(seconds[key] for key in names)
-                return queue if (2 * counts[queue], 2 * seconds[queue]) < total else None
-        return None
+        minimizing = (
+            queue
+            for queue in self._minimizing_queues
+            if isinstance(heads.get(queue), ConfirmTask | AnalyzeTask | RecheckTask | MinimizeTask)
+        )
+        checking = (
+            queue for queue in self._undecided_queues if isinstance(heads.get(queue), RecheckTask | RerunTask)
+        )
+        if (queue := next(chain(minimizing, checking), None)) is None:
+            return None
+        counts, seconds, names = self._executor_counts, self._cpu_seconds, {*self.names.values(), _OLD_SHARE}
+        total = sum(counts[key] for key in names), math.fsum(seconds[key] for key in names)
+        return queue if (2 * counts[queue], 2 * seconds[queue]) < total else None
 
     def get_usage(self, queue: Queue) -> tuple[float, ...]:
         """Return a key that is lowest for the queue whose turn it is.
