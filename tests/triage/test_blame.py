@@ -9,8 +9,10 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.simulator.result import Hit
 from forkhunt.triage.analysis import localize_cause
+from forkhunt.triage.detection.blame import assign_blame
 
 SCENARIOS = Path(__file__).with_name("scenarios")
 # With these, go and c each accept a forged catch-up that lacks a quorum.
@@ -78,3 +80,14 @@ def test_recheck_names_the_old_culprits_that_still_have_the_fault(build_clients,
     cause = localize_cause(simulator, Hit(scenario, result, result.divergences[0]), old_cause)
     assert (cause.culprits, cause.signature) == (expected, "signature")
     assert cause.summary == f"{' and '.join(expected)}: computes another state"
+
+
+def test_later_fault_of_a_build_does_not_explain_its_deviation(build_clients, load_engine):
+    """go accepts a forged catch-up, and so omits a correct precommit of c. c breaks a rule a second later."""
+    bugs = ["catch-up-tip-unchecked", "finalize-on-prevote-quorum", "rollback-keeps-account"]
+    simulator = load_engine(build_clients(bugs)).simulator
+    scenario = load_scenario(SCENARIOS / "fault-after-a-deviation.toml")
+    deviations = run_with_shadows(simulator, scenario).deviations
+    deviation = next(item for item in deviations if (item.node, item.time_ms, item.client) == (0, 1740, "c"))
+    assert [item.time_ms for item in simulator.run(scenario).violations if item.client == "c"] == [2720]
+    assert assign_blame(simulator, scenario, deviation).culprits == ("go",)

@@ -17,11 +17,12 @@ from forkhunt.simulator.step_log import KernelStepLog
 
 
 class Fault(NamedTuple):
-    """`basis` shows that `client` is at fault on `node`."""
+    """`basis` shows that `client` is at fault on `node`. `time_ms` is 0 if the time is unknown."""
 
     basis: BlameBasis
     client: str
     node: int
+    time_ms: int = 0
 
 
 def group_faults(faults: Iterable[Fault]) -> FaultyBuilds:
@@ -59,7 +60,9 @@ def _list_broken_rules(violations: Iterable[Violation], node: int | None) -> Ite
     for violation in violations:
         # With other suspects, the fault can be that of a build which ran on the node before.
         if not violation.other_suspects and node in (None, violation.node, *violation.violating_nodes):
-            yield Fault("broken_rule", violation.client, violation.node if node is None else node)
+            # Of several violating nodes, this is the time of the first.
+            faulty_node = violation.node if node is None else node
+            yield Fault("broken_rule", violation.client, faulty_node, violation.time_ms)
 
 
 def _list_evident_faults(result: RunResult) -> Iterator[Fault]:
@@ -68,7 +71,9 @@ def _list_evident_faults(result: RunResult) -> Iterator[Fault]:
     for report in result.contradictions:
         if all(report.height < height for height in fork_heights):
             yield Fault("contradiction", report.client, report.node)
-    yield from (Fault("failure", failure.client, failure.node) for failure in result.failures)
+    yield from (
+        Fault("failure", failure.client, failure.node, failure.time_ms) for failure in result.failures
+    )
 
 
 def list_run_faults(simulator: Simulator, scenario: Scenario) -> list[Fault]:

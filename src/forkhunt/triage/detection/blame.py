@@ -1,6 +1,8 @@
 """Decides which builds a report names. The rule for findings is the same (model/blame.py)."""
 
-from itertools import chain
+import math
+from functools import cache
+from itertools import chain, product
 
 from forkhunt.model.behavior import Deviation, ValueDifference
 from forkhunt.model.blame import Blame, decide_blame
@@ -12,7 +14,7 @@ from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.detection.reports import ReportEvidence
 from forkhunt.triage.detection.stalls import Stall
-from forkhunt.triage.faults import group_faults, list_node_faults, list_run_faults
+from forkhunt.triage.faults import Fault, group_faults, list_node_faults, list_run_faults
 from forkhunt.triage.substitution import create_uniform_scenario, replace_client
 
 
@@ -21,16 +23,28 @@ def _blame_comparison(
 ) -> Blame:
     """Put each build on the node of `difference`, and look for a fault of its own at that height.
 
-    If both sides have one, the smaller is named, because the report is about its output.
+    A fault after the deviation does not explain it, but a build that replaces the node's has other timing.
+    Its later fault therefore counts if neither side has an earlier one. If both sides have a fault, the
+    smaller is named, because the report is about its output.
     """
     node, sides = difference.node, sorted((difference.clients, difference.other_clients), key=len)
-    for side in sides:
-        variants = {name: replace_client(scenario, (node,), name) for name in side}
+    end_ms = difference.time_ms if isinstance(difference, Deviation) else math.inf
+
+    @cache
+    def list_faults(name: str) -> list[Fault]:
+        variant = replace_client(scenario, (node,), name)
+        return [
+            item
+            for item in list_node_faults(simulator, variant, node, difference.height)
+            if item.client == name
+        ]
+
+    for allows_later, side in product((False, True), sides):
         faults = [
             fault
-            for name, variant in variants.items()
-            for fault in list_node_faults(simulator, variant, node, difference.height)
-            if fault.client == name
+            for name in side
+            for fault in list_faults(name)
+            if fault.time_ms <= end_ms or (allows_later and name != scenario.clients[node])
         ]
         if faults:
             return decide_blame(group_faults(faults), side)
