@@ -13,3 +13,6 @@ Other workers then run those files, so a worker must not be able to choose them:
 key that is not in the log.
 
 A result that is held across both a restore and a renewal of the coordinators' certificate is still refused.
+
+A later check held each kind of result across a restore. That of a confirmation left no trace, because its occurrence was lost, and one waiver of the restore then gave `clean`.
+It now counts as an unconfirmed hit, as an analysis without its candidate does. The scenario itself stays lost.

@@ -361,6 +361,18 @@ def test_analysis_whose_candidate_a_restore_has_lost_keeps_its_evidence(cluster,
     assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored", *codes}
 
 
+def test_confirmation_whose_occurrence_a_restore_has_lost_forbids_clean(cluster, worker, tmp_path):
+    campaign = worker.run_clean_campaign()
+    create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask), "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    task = worker.take_task(tasks.ConfirmTask)
+    restore_alone(cluster, tmp_path / "backup")
+    worker.complete_confirmation(task)
+    assert get_codes(cluster.admin.get_verdict(campaign)) == {"restored", "unconfirmed"}
+
+
 def test_minimization_whose_report_a_restore_has_lost_keeps_that_report(cluster, worker, tmp_path):
     campaign = worker.run_clean_campaign()
     create_backup(cluster.config, "admin", tmp_path / "backup")

@@ -422,6 +422,9 @@ class _SubmissionWriter:
 
     def _add_confirmations(self, task: ConfirmTask, confirmations: tuple[Confirmation, ...]) -> None:
         self._add_reports(item.report for item in confirmations if item.report)
+        if task.occurrence not in self._state.added_ids and task.finding not in self._builds.saved:
+            # A restore has lost the occurrence and its scenario, so only this hit still forbids `clean`.
+            self._hits[task.finding] = 1
         expected = Confirmation(task.replay_count, task.replay_count)
         if (
             confirmations != (expected,) * len(task.forms)
