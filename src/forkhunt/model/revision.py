@@ -41,6 +41,8 @@ class Revision(IntEnum):
     VDSO_TIME_OF_DAY = 8
     # A run waits for the heights that got no answer in the final query.
     UNANSWERED_HEIGHTS = 8
+    # The clocks of a described daemon's nodes differ by less than a millisecond.
+    CLOCK_OFFSETS = 8
 
 
 CURRENT_REVISION = max(Revision)

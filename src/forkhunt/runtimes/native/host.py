@@ -5,6 +5,7 @@ from typing import Final
 
 from forkhunt.model.daemon import Address, Launch
 from forkhunt.model.events import FINAL_QUERY_INPUT
+from forkhunt.model.revision import Revision
 from forkhunt.model.segment import (
     BODY_OFFSET,
     DATA_OFFSET,
@@ -37,6 +38,16 @@ _COUNTER_BITS: Final = 18
 _SEED_MASK: Final = (1 << _START_TIME_SHIFT - _COUNTER_BITS) - 1
 _START_TIME_MASK: Final = (1 << 64 - _START_TIME_SHIFT) - 1
 _LOOPBACK_HOST: Final = "127.0.0.1"
+_CLOCK_STRIDE_US: Final = 41
+
+
+def _compute_clock_offset_ns(index: int, seed: int) -> int:
+    """Return how far the clocks of node `index` are ahead of the simulator's, below one millisecond.
+
+    Daemons seed generators from their clocks, so equal clocks would give equal election timeouts. Only the
+    nanoseconds depend on `seed`, which changes in a restart: the clock must not move back.
+    """
+    return index * _CLOCK_STRIDE_US % 1000 * 1000 + seed % 1000
 
 
 class Host:
@@ -47,6 +58,8 @@ class Host:
     ) -> None:
         self.has_weak_model = has_weak_model
         self.revision = launch.revision
+        has_offset = launch.revision >= Revision.CLOCK_OFFSETS
+        self.clock_offset_ns = _compute_clock_offset_ns(index, seed) if has_offset else 0
         self._console = console
         self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
         self._hosts = hosts = [address.host for address in launch.addresses]
@@ -82,7 +95,7 @@ class Host:
 
     def _set_id_prefix(self) -> None:
         del self._scheduler.deadlines[self._set_id_prefix]
-        start_ms = self.get_time() // MILLISECOND_NS & _START_TIME_MASK
+        start_ms = (self.get_time() - self.clock_offset_ns) // MILLISECOND_NS & _START_TIME_MASK
         self._id_prefix = start_ms << _START_TIME_SHIFT - _COUNTER_BITS | self._seed & _SEED_MASK
 
     def _is_local(self, host: str) -> bool:
@@ -164,7 +177,9 @@ class Host:
 
     def schedule_tick(self, connection: Connection) -> None:
         if not self._ticking:
-            self._scheduler.deadlines[self._handle_tick] = (self.get_time() // _TICK_NS + 1) * _TICK_NS
+            now_ns = self.get_time()
+            elapsed_ns = (now_ns - self.clock_offset_ns) % _TICK_NS
+            self._scheduler.deadlines[self._handle_tick] = now_ns - elapsed_ns + _TICK_NS
         self._ticking[connection] = None
 
     def _handle_tick(self) -> None:

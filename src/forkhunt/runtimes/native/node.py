@@ -125,7 +125,10 @@ class NativeNode:
         self._running.volume.time_ms = monotonic_ns // MILLISECOND_NS
         skew_ms = _compute_skew_ms(monotonic_ns, wall_ns)
         self._running.processes.endless_factor = self._select_endless_factor(self._running, skew_ms)
-        self._update_timer(self._running.processes.run_step(monotonic_ns, wall_ns), monotonic_ns)
+        transport = self._running.transport
+        offset_ns = transport.clock_offset_ns if isinstance(transport, Host) else 0
+        deadline_ns = self._running.processes.run_step(monotonic_ns + offset_ns, wall_ns + offset_ns)
+        self._update_timer(None if deadline_ns is None else deadline_ns - offset_ns, monotonic_ns)
         return self._outbox.take()
 
     def get_failed_outbox(self) -> bytes:
