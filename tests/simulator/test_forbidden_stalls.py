@@ -12,7 +12,7 @@ from forkhunt.files.loading import load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.protocol import StalledState, Wire
-from forkhunt.model.scenario import Delay, Drop, Inject, Match, Network, Scenario, Skew, Submit
+from forkhunt.model.scenario import Crash, Delay, Drop, Inject, Match, Network, Scenario, Skew, Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.nerova.wire.codec import PREVOTE
@@ -147,6 +147,28 @@ def test_shared_halt_of_raft_after_two_commands_blocks(monkeypatch, command):
         return client(item)
 
     rules = (Submit(at=Match(time_ms=1), transaction=command),) * 2
+    assert list_blocking_clients(run_step, protocol="raft", byzantine=(), rules=rules) == ("a", "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="correct libraries can halt in these states")
+@pytest.mark.parametrize("condition", ["crash", "unequal_heights"])
+def test_shared_halt_of_raft_after_a_change_blocks_with_a_crash_or_unequal_heights(monkeypatch, condition):
+    monkeypatch.setattr(type(load_protocol("raft")), "find_violations", lambda *_: ())
+    client = create_client(lambda node: int(node == 0 or condition == "crash"))
+    command_counts, has_restarted = {}, {}
+
+    def run_step(item):
+        if item.kind == abi.START:
+            command_counts[item.node], has_restarted[item.node] = 0, item.time_ms > 0
+        command_counts[item.node] += item.kind == abi.SUBMIT
+        is_armed = has_restarted[item.node] or condition != "crash"
+        if (item.kind, command_counts[item.node]) == (abi.SUBMIT, 2) and is_armed:
+            message = abi.encode_record(abi.SEND, abi.BROADCAST, b"m")
+            return [message, *client(item._replace(kind=abi.MESSAGE))]
+        return client(item)
+
+    rules = (Submit(at=Match(time_ms=20), transaction=commands.Change(0, "absent")),) * 2
+    rules += (Crash(at=Match(time_ms=1), nodes=(0,), down_ms=1),) * (condition == "crash")
     assert list_blocking_clients(run_step, protocol="raft", byzantine=(), rules=rules) == ("a", "b")
 
 
