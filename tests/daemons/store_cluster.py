@@ -43,6 +43,7 @@ port = 80
 method = "PUT"
 path = "/$value"
 body = "$value"
+keys = ["$value"]
 check = { request = "get_created", expected = '^$value$$', missing = "no such key" }
 
 [daemon.requests]

@@ -11,6 +11,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.files.bundle import read_bundle
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
+from forkhunt.model.errors import InputError
 from forkhunt.model.requests import Request
 from forkhunt.model.scenario import Crash, Match, Partition, Scenario, Submit, add_rules
 from forkhunt.model.scenario_codec import decode_scenario, format_scenario
@@ -87,6 +88,47 @@ def test_request_during_the_check_excuses_a_loss(store):
     result = store.run(send_request("put"), late)
     assert list_events(result, "check.put")[0][1].startswith("lost")
     assert result.violations == ()
+
+
+def write_campaign_with_put_as_marker(store):
+    """A template that may fail is no marker. Unlike `create`, `put` can overwrite an earlier write."""
+    store.write_campaign("-no-sync", replace=('keys = ["$value"]', 'keys = ["$value"]\nmay_fail = true'))
+
+
+def test_marker_does_not_overwrite_the_only_lost_write(store):
+    write_campaign_with_put_as_marker(store)
+    [violation] = store.run(send_request("put"), POWER_LOSS).violations
+    assert "key='k0'" in violation.detail
+
+
+def test_marker_overwrites_the_least_popular_key_if_all_have_a_write(store):
+    write_campaign_with_put_as_marker(store)
+    rules = [send_request("put", 500 if index else 100, key=f"k{index}") for index in range(4)]
+    [violation] = store.run(*rules, POWER_LOSS).violations
+    assert "key='k0'" in violation.detail
+
+
+def test_marker_that_overwrites_an_earlier_write_does_not_end_the_check(store):
+    write_campaign_with_put_as_marker(store)
+    rules = [send_request("put", 100 - 10 * index, key=f"k{index}") for index in range(4)]
+    [violation] = store.run(*rules, POWER_LOSS).violations
+    assert "key='k2'" in violation.detail
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "name"),
+    [('"/k0", keys = ["k*"]', '"/k0"', "clear"), ('keys = ["$value"]', "keys = []", "create")],
+)
+def test_template_without_its_keys_is_refused(store, old, new, name):
+    """Its effect on a checked write would be reported as a loss."""
+    with pytest.raises(InputError, match=rf"requests\.{name}\.keys: "):
+        load_campaign(store.write_campaign(replace=(old, new)))
+
+
+def test_write_with_a_very_long_key_is_checked(store):
+    store.write_campaign("-no-sync", replace=('keys = ["$key"]\nrejected', 'keys = ["$value"]\nrejected'))
+    [violation] = store.run(send_request("put", value=300_000), POWER_LOSS).violations
+    assert violation.rule == "lost_write"
 
 
 @pytest.fixture(scope="module")

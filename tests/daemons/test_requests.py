@@ -17,7 +17,7 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, form
 from forkhunt.model.templates import expand_template
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 
-ECHO = "echo = { port = 80, path = '/echo/', body = '$past' }\n"
+ECHO = "echo = { port = 80, path = '/echo/', body = '$past', keys = [] }\n"
 
 
 def test_encodings_apply_from_left_to_right():
@@ -48,7 +48,7 @@ def test_requests_run_concurrently_and_after_their_delay(store):
 
 
 def test_slow_sync_delays_only_the_request_that_waits_for_it(store):
-    store.write_campaign(requests="echo = { port = 80, path = '/echo/', body = '' }")
+    store.write_campaign(requests="echo = { port = 80, path = '/echo/', body = '', keys = [] }")
     result = store.run(send_request("put"), send_request("echo", 110), genesis=DaemonGenesis(sync_us=50_000))
     replies = [
         (event.name, event.time_ms // 10) for event in result.events if event.name.startswith("reply.")
@@ -68,9 +68,9 @@ def test_capture_comes_from_before_or_from_an_earlier_reply(store):
 def test_captured_text_cannot_end_a_path_or_a_header(store):
     store.write_campaign(
         requests="""\
-login = { port = 80, path = "/echo/", body = "a b\\r\\nToken: x", captures.token = {} }
+login = { port = 80, path = "/echo/", body = "a b\\r\\nToken: x", captures.token = {}, keys = [] }
 use = { before = ["login"], port = 80, path = "/echo/$token", body = "", headers = { Token = "$token", \
-content-type = "a/b" } }
+content-type = "a/b" }, keys = [] }
 """
     )
     store.run(send_request("use"))
@@ -91,18 +91,21 @@ def test_tcp_steps_wait_for_each_expected_reply(store):
     store.write_campaign(
         requests=r"""
 [daemon.requests.lines]
+keys = ["a", "$key"]
 port = 81
 tcp = [{ expect = "HELLO" }, { send = "SET a 1\n", expect = 'OK .*\n' },
     { send = "SET $key $value\n", expect = 'OK (?P<body>.*)\r\n' }]
 captures.revision = { field = "revision" }
 
 [daemon.requests.messages]
+keys = []
 before = ["lines"]
 port = 82
 length_prefix = 4
 tcp = [{ send_hex = "ff ${key_length_int32_hex} $key_hex ${revision_int32_hex}", expect = '^ok' }]
 
 [daemon.requests.refused]
+keys = []
 port = 81
 tcp = [{ send = "QUIT\n", expect = "OK" }]
 """
@@ -117,7 +120,9 @@ tcp = [{ send = "QUIT\n", expect = "OK" }]
 
 
 def test_command_gets_the_variables_as_arguments(store):
-    store.write_campaign(requests="run = { command = ['/client', '$key', '$node_count'], success = 'k2' }")
+    store.write_campaign(
+        requests="run = { command = ['/client', '$key', '$node_count'], success = 'k2', keys = [] }"
+    )
     result = store.run(send_request("run", key="k2"), send_request("run", 300))
     assert list_events(result, "reply.") == [("reply.run", """exit status 0, b'arguments ["k2" "1"]'""")]
     assert "the pattern success does not match" in list_events(result, "error.")[0][1]
@@ -207,7 +212,7 @@ def test_request_that_never_works_stops_the_campaign(store, tmp_path, capsys, ol
 
 
 def test_trial_accepts_dependent_and_optional_requests(store):
-    optional = "gone = { port = 80, path = '/gone', may_fail = true }\n"
+    optional = "gone = { port = 80, path = '/gone', may_fail = true, keys = [] }\n"
     store.write_campaign(requests=ECHO + optional)
     try_requests(store.load_simulator(), 1)
     store.write_campaign(requests=ECHO + optional.replace("true", "false"))

@@ -10,6 +10,7 @@ from forkhunt.model.description import Description, validate_description
 from forkhunt.model.documents import FieldError, KeyPath, convert_value, fold_case, validate_version
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import ReportKind
+from forkhunt.model.request_validation import validate_request_keys
 from forkhunt.model.scenario import MAX_HEIGHTS, MAX_NODES, Record
 from forkhunt.model.settings import RELEASE_PATTERN, ExecutionOptions
 from forkhunt.model.work import SearchOptions
@@ -148,6 +149,7 @@ def _convert_description(shared: dict[str, Any] | None, override: object, path: 
     try:
         description: Description = convert_value(_merge_tables(shared, override_table), Description)
         validate_description(description, ())
+        validate_request_keys(description.requests, ())
     except FieldError as error:
         is_overridden = override is not None and (not error.path or error.path[0] in override_table)
         raise FieldError((*(path if is_overridden else ("daemon",)), *error.path), error.reason) from None

@@ -136,6 +136,22 @@ def validate_request_templates(
         raise FieldError((*path, "requests", checked[0], "check"), reason)
 
 
+def validate_request_keys(templates: Templates, path: KeyPath) -> None:
+    """Raise `FieldError` unless each of `templates` declares its keys, if any of them has a check.
+
+    The effect of a request with undeclared keys would be reported as a lost write.
+    """
+    readers = {template.check.request for template in templates.values() if template.check is not None}
+    readers.update(*(templates[name].before for name in readers))
+    for name, template in templates.items():
+        if template.check is not None and not template.keys:
+            reason = 'a request with a check must list the keys that it writes, as in keys = ["$key"]'
+            raise FieldError((*path, "requests", name, "keys"), reason)
+        if readers and template.keys is None and name not in readers:
+            reason = "list the keys that it can change, or set keys = [] if no check reads any of them"
+            raise FieldError((*path, "requests", name, "keys"), f"another request has a check, so {reason}")
+
+
 def validate_request_variables(
     templates: Templates, variables: Mapping[str, Variable], node_names: Collection[str], path: KeyPath
 ) -> None:

@@ -77,6 +77,12 @@ class Variable(Record):
             return max(self.min, min(self.max, 0))
         return min(self.sizes, default=UNIQUE_SIZE) if self.unique else f"{self.prefix}0"
 
+    def iterate_values(self) -> Iterable[str | int]:
+        """Return every value that a rule can give, except for a unique variable or an offset."""
+        if self.min is not None and self.max is not None and self.offset_from is None:
+            return range(self.min, self.max + 1)
+        return self.choices or (f"{self.prefix}{number}" for number in range(self.count or 0))
+
 
 class Capture(Record):
     """Selects a value in a reply. `field` and `pattern` are as in a query."""
@@ -111,14 +117,14 @@ class RequestTemplate(DaemonRequest, kw_only=True):
     before: Annotated[tuple[str, ...], Meta(max_length=8)] = ()
     success: str | None = None
     captures: dict[str, Capture] = {}
-    keys: tuple[str, ...] = ()
+    keys: tuple[str, ...] | None = None
     check: WriteCheck | None = None
     rejected: str | None = None
     may_fail: bool = False
 
     def list_templates(self) -> Iterator[tuple[KeyPath, str]]:
         yield from super().list_templates()
-        yield from ((("keys", index), text) for index, text in enumerate(self.keys))
+        yield from ((("keys", index), text) for index, text in enumerate(self.keys or ()))
 
 
 class Request(Record):
@@ -170,14 +176,33 @@ def find_marker_template(
     templates: Mapping[str, RequestTemplate], variables: Mapping[str, Variable]
 ) -> str | None:
     """Return a write whose check expects a unique value. A node that has it has caught up."""
+
+    def is_unique(text: str) -> bool:
+        return any(variables[used].unique for used in select_used_names([text], variables))
+
     names = [
         name
         for name, template in templates.items()
-        if template.check is not None
-        and not template.may_fail
-        and any(
-            used in variables and variables[used].unique
-            for used in list_variable_names(template.check.expected, variables)
-        )
+        if template.check is not None and not template.may_fail and is_unique(template.check.expected)
     ]
-    return min(names, key=lambda name: bool(templates[name].keys), default=None)
+    # A write with keys of its own replaces no other.
+    return max(names, key=lambda name: all(map(is_unique, templates[name].keys or ())), default=None)
+
+
+def create_marker(
+    templates: Mapping[str, RequestTemplate], variables: Mapping[str, Variable], others: Collection[Request]
+) -> Request | None:
+    """Return the request of a marker. It avoids the keys of `others`, whose loss an overwrite would hide."""
+    if (name := find_marker_template(templates, variables)) is None:
+        return None
+    key_texts = [text for used in (*templates[name].before, name) for text in templates[used].keys or ()]
+    values: dict[str, str | int] = {}
+    for key in select_used_names(key_texts, variables):
+        variable = variables[key]
+        used_values = {other.variables.get(key, variable.get_default()) for other in others}
+        # If all are in use, the last one remains. Of a prefix's keys, it is the least popular.
+        for value in variable.iterate_values():
+            values[key] = value
+            if value not in used_values:
+                break
+    return Request(name, values)

@@ -8,10 +8,15 @@ from forkhunt.model.request_records import (
     FINISH_REQUESTS_INPUT,
     encode_request,
 )
-from forkhunt.model.requests import Request, find_marker_template, get_request
+from forkhunt.model.requests import create_marker, get_request
 from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator.final_query import exchange_inputs
-from forkhunt.simulator.lost_writes import list_honest_nodes, list_lasting_writes, read_sent_requests
+from forkhunt.simulator.lost_writes import (
+    can_replace,
+    list_honest_nodes,
+    list_lasting_writes,
+    read_sent_requests,
+)
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.state import RUNNING
 from forkhunt.simulator.summary import judge_run
@@ -47,16 +52,18 @@ def finish_requests(run: Run, advance: Callable[[], int]) -> int | None:
     order = sorted(list_honest_nodes(run), key=lambda node: node != writes[-1].node)
     for node in order * _MARKER_ROUND_COUNT:
         description = get_description(run.runtimes[run.client_names[memory.nodes["client"][node]]])
-        name = description and find_marker_template(description.requests, description.variables)
-        if not name or memory.statuses[node] != RUNNING:
+        request = description and create_marker(description.requests, description.variables, requests)
+        if not request or memory.statuses[node] != RUNNING:
             continue
         first_index = memory["record_count"]
-        if (reason := send_inputs([node], encode_request(Request(name)))) is not None:
+        if (reason := send_inputs([node], encode_request(request))) is not None:
             return reason
         for write in reversed(read_sent_requests(memory).values()):
             marker = write.acknowledgment
             is_new = write.node == node and write.start_index >= first_index
-            if is_new and marker and marker.read_back and marker.request == name:
-                payloads = [item.acknowledgment.read_back for item in writes if item.acknowledgment]
+            if is_new and marker and marker.read_back and marker.request == request.request:
+                # A node stops at the first missing write, so it must not read one that the marker replaced.
+                remaining = [item for item in writes if not can_replace(write, item)]
+                payloads = [item.acknowledgment.read_back for item in remaining if item.acknowledgment]
                 return send_inputs(_list_running_nodes(run), marker.read_back, *payloads)
     return None

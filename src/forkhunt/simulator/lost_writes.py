@@ -72,8 +72,8 @@ def _can_overlap(left: str, right: str) -> bool:
     return left == right or has_two_globs or fnmatchcase(left, right) or fnmatchcase(right, left)
 
 
-def _can_replace(other: SentRequest, write: SentRequest) -> bool:
-    """A request that failed or got no reply can take effect at any later time."""
+def can_replace(other: SentRequest, write: SentRequest) -> bool:
+    """Test whether `other` can undo `write`. Unless it was acknowledged, it can take effect at any time."""
     is_earlier = other.end_index is not None and other.end_index < write.start_index
     pairs = ((left, right) for left in other.keys for right in write.keys)
     return other is not write and not is_earlier and any(_can_overlap(*pair) for pair in pairs)
@@ -90,7 +90,7 @@ def list_lasting_writes(run: Run) -> dict[str, SentRequest]:
         request_id: write
         for request_id, write in writes.items()
         if write.acknowledgment is not None and write.acknowledgment.read_back and write.node in honest_nodes
-        if not any(_can_replace(other, write) for other in writes.values())
+        if not any(can_replace(other, write) for other in writes.values())
     }
 
 

@@ -201,7 +201,7 @@ class Workload:
             self._add_offsets(values, settings)
             # Concurrent replies must not change the values between the request and its check.
             values.update({**self._captured, **values.maps[0]})
-            keys = [expand_template(text, values).decode("latin-1") for text in template.keys]
+            keys = [expand_template(text, values).decode("latin-1") for text in template.keys or ()]
             end_ns = yield from self._start_call(task, name, values)
         except (KeyError, ValueError, TimeoutError) as error:
             return _describe_error(error)
