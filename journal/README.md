@@ -69,6 +69,9 @@ Entries describe the project as it was on their date.
 
 | Date | Entry |
 |---|---|
+| 2027-01-10 | [Check of waivers, closures and hidden details](checks/gate.md) |
+| 2027-01-10 | [Independent check of blame, shared halts and lost writes](checks/tester-blame.md) |
+| 2027-01-10 | [Independent check of the native runtime's fixes](checks/tester-native.md) |
 
 ## Bugs
 
@@ -282,7 +285,9 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A run with over 32 MiB of inputs had no recording](bugs/recordings-over-32-mib.md) |
 | 2027-01-10 | [A slow start-up removed every fault](bugs/faults-lost-to-start-up.md) |
 | 2027-01-10 | [A vote that preceded its quorum by any time got no report](bugs/votes-before-their-quorum.md) |
+| 2027-01-10 | [All nodes of a daemon started in the same nanosecond](bugs/equal-clocks-at-the-start.md) |
 | 2027-01-10 | [An endless loop got no scenario, or `clean`](bugs/endless-loops.md) |
+| 2027-01-10 | [Closures and fixes that gave a wrong `clean`](bugs/closures-that-gave-a-wrong-clean.md) |
 | 2027-01-10 | [Concurrent campaigns starved the downloads of builds](bugs/source-polls-starved-downloads.md) |
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |
 | 2027-01-10 | [Explanations that marked the wrong step](bugs/explanations-of-the-wrong-step.md) |
@@ -290,6 +295,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Restarted ZooKeeper nodes exited after the default crash](bugs/zookeeper-exit-after-a-crash.md) |
 | 2027-01-10 | [The fix of a bug behind a slow step was never accepted](bugs/fix-behind-a-slow-step.md) |
 | 2027-01-10 | [The fleet benchmark crashed, and hid the cost of age](bugs/fleet-benchmark-hid-the-age.md) |
+| 2027-01-10 | [The marker hid lost writes, and missing keys invented them](bugs/marker-hid-lost-writes.md) |
 | 2027-01-10 | [The simulator's gaps were reported as failures of clients](bugs/simulator-gaps.md) |
 | 2027-01-10 | [The subjects of waivers hashed English messages](bugs/waiver-subjects-hashed-text.md) |
 | 2027-01-10 | [The sync of a range made the whole file durable](bugs/range-syncs.md) |

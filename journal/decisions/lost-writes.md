@@ -33,4 +33,4 @@ Two searches on etcd 3.5.4 and 3.5.5 had 13 lost writes, all on 3.5.4, which has
 
 - A daemon with several independent logs needs its checked writes in one of them.
 - A loss is not reported if the cluster no longer accepts the marker. That is a stall.
-- A template that lacks its `keys` gives a false report, whose minimized scenario has no fault.
+- A template with wrong `keys` gives a false report, whose minimized scenario has no fault. One without them [is refused](../bugs/marker-hid-lost-writes.md).

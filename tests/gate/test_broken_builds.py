@@ -23,7 +23,9 @@ def assert_blocking_report(gate, campaign, client, kinds):
     verdict = gate.assert_verdict(campaign, "incomplete")
     assert gate.list_findings(campaign) == {}
     reports = gate.list_blocking_reports(campaign)
-    assert all(client in (report["suspects"] or [report["client"]]) for report in reports), (reports, verdict)
+    for report in reports:
+        is_suspect = client in report["suspects"] and "does not tell whether" in report["message"]
+        assert report["client"] == client or is_suspect, (reports, verdict)
     is_undecided = kinds == {"deviation"}
     matches = [report for report in reports if report["kind"] in kinds and (report["client"] or is_undecided)]
     assert matches, reports
