@@ -218,7 +218,7 @@ def test_trap_gives_a_report_bundle_with_a_backtrace(run_text, run_json):
 
 @pytest.mark.parametrize(
     ("stub", "kind"),
-    [(create_stub(0xAA, epilogue="call $faulty_function"), "client_failure"), (create_stub(None), "lag")],
+    [(create_stub(0xAA, epilogue="call $faulty_function"), "client_failure"), (create_stub(None), "stall")],
     ids=["trap", "halt"],
 )
 def test_minimized_report_replays_and_explains(run_json, monkeypatch, stub, kind):

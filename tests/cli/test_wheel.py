@@ -44,6 +44,7 @@ def test_wheel_needs_no_compiler_and_registers_the_command_and_plugins(wheel):
         "bft-daemon",
         "cometbft",
         "daemon",
+        "ethereum",
         "nerova",
         "raft",
         "tendermint",

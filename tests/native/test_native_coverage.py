@@ -80,7 +80,9 @@ def test_static_library_without_debug_information_is_left_out(tmp_path):
     daemon = CoveredDaemon(tmp_path, build_program(C_SOURCE, script))
     assert list_comments(C_SOURCE, daemon.run("plain").executed) == ["always"]
     code = load_native_blocks(daemon.simulator.builds["a"]).lines.collect_all_code()
-    assert code.functions == {str(C_SOURCE): {"hash_file", "main", "recover", "repair"}}
+    # The cache can have the build of another checkout, with its path.
+    functions = [(Path(file).name, names) for file, names in code.functions.items()]
+    assert functions == [(C_SOURCE.name, {"hash_file", "main", "recover", "repair"})]
 
 
 def test_executable_with_only_symbols_has_functions(tmp_path):

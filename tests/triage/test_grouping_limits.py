@@ -18,7 +18,8 @@ def test_isolation_keeps_its_stored_layout(build_clients, load_engine):
     engine = load_engine(build_clients(["quorum-two-f-plus-one"]))
     cause = engine.analyze(find_candidates(engine, load_witness("quorum-two-f-plus-one"))[0], ()).cause
     assert cause.isolation == (1, 1, 0, -2, 1, 1, 0)
-    assert (cause.is_isolated, cause.violation_count, cause.is_large) == (True, 2, False)
+    rank = cause.inspected_rank
+    assert (cause.is_isolated, rank.violation_rank, rank.is_large) == (True, -2, False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="switches and lines differ between builds")

@@ -81,6 +81,10 @@ def test_releases_keep_their_values_in_a_power_loss_of_all_nodes(tmp_path, proto
         stakes=(1,) * 3,
         rules=(Crash(at=Match(height=2, type="finalize"), nodes=(0, 1, 2), down_ms=500),),
         crash_model="ext4",
+        # A node that catches up from a snapshot logs no values for its heights. This variant sends none.
+        genesis=load_protocol(campaign.protocol).genesis_type(variant=1)
+        if protocol == "hashicorp-raft"
+        else None,
     )
     result = create_simulator(load_protocol(campaign.protocol), builds).run(scenario)
     assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
