@@ -40,6 +40,8 @@ those builds have other bugs. The last row is the design (docs/fixing.md).
 - **16 of 20 timings suffice, or 10 with a broken rule.** With 20 of 20, the true fixes of a third-party plug-in's fork (18) and of raft-rs 0.4.2 (3 forks,
   but 13 broken rules) were held. The frequent bugs that hide a rare one in the tests reach at most 7.
 - **In the search, only the item's own symptom holds it.** At first any report of a similar kind did, so one waived report would have cost a closure for each fix.
+- **After a problem, the remaining bindings still run,** but only to look for a finding's recorded values. A renamed and rebuilt client can diverge
+  in another role first, which gave `inconclusive` instead of `reproduces`.
 - **Variants postpone all rules by heights or by a round.** They also change the numbers of transactions. See the results.
 
 ### What failed: finding the faulty step
@@ -110,6 +112,7 @@ the next test adds no key. tests/cluster/test_closures.py checks that accepted k
 | triage/test_report_doubts.py | The true fixes in `upgrade_from_the_skipped_release_...` | Only no `substitution` reason |
 | triage/test_fix_verification.py | `bug_of_two_clients_is_fixed_once_both_are_named_...` | `unchanged_culprit` while it names the correct build |
 | triage/test_reports.py, formats/test_recorded_inputs.py | `revert_to_the_other_suspect` (was xfail), `other_builds_get_the_recorded_transactions` | A declared culprit |
+| gate/test_name_independence.py | The true fix in `verdict_depends_only_on_the_files`; the kept bugs declare nothing | A declared `client` |
 | daemons/test_daemon_fixes.py | The true fixes in `faulty_write_at_another_height` and `fix_of_a_frequent_bug_...` (2) | `missed_rules`, `substitution` |
 | native/test_moved_reports.py | Every true fix that removes the trigger's file operation (3 were xfail) | `missed_rules` |
 | native/test_moved_reports.py | Every true fix of a failure that only `log.failure` showed (1 was xfail) | `log_failure` |

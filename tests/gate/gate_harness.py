@@ -78,10 +78,17 @@ class Workspace:
         return copy
 
     def write_campaign(
-        self, builds: dict[str, Path], limit: str = "scenarios = 20", tables: str = ""
+        self,
+        builds: dict[str, Path],
+        limit: str = "scenarios = 20",
+        tables: str = "",
+        declared_clients: dict[Path, str] | None = None,
     ) -> Path:
-        path = self.create_path(".toml")
-        entries = "".join(f'[builds.{name}]\npath = "{build}"\n' for name, build in builds.items())
+        path, entries = self.create_path(".toml"), ""
+        for name, build in builds.items():
+            entries += f'[builds.{name}]\npath = "{build}"\n'
+            if declared_clients and build in declared_clients:
+                entries += f'client = "{declared_clients[build]}"\n'
         path.write_text(f'version = 1\nprotocol = "nerova"\n{limit}\n{entries}{tables}')
         return path
 

@@ -15,13 +15,20 @@ def write_scenario(workspace, clients, heights):
     return path
 
 
-def complete_campaign(gate, workspace, random, builds):
-    """Give `builds` random names, and make one a release of another half of the time."""
+def complete_campaign(gate, workspace, random, builds, declared_clients):
+    """Give `builds` random names, and make one a release of another half of the time.
+
+    Return the campaign, and the default client of each build.
+    """
     names = random.sample(NAMES, len(builds))
-    release = f'release_of = "{names[0]}"\n' * random.getrandbits(1)
+    # A campaign file rejects a `release_of` that contradicts `client`.
+    has_release = random.getrandbits(1) and builds[-1] not in declared_clients
+    release = f'release_of = "{names[0]}"\n' if has_release else ""
     tables = f'{release}[gate]\nmin_compared_heights = 1\n[search]\nstrategy = "random"\n'
-    path = workspace.write_campaign(dict(zip(names, builds, strict=True)), "scenarios = 4", tables)
-    return gate.complete_campaign(path, write_scenario(workspace, names, 2))
+    builds_by_name = dict(zip(names, builds, strict=True))
+    path = workspace.write_campaign(builds_by_name, "scenarios = 4", tables, declared_clients)
+    clients = dict(zip(builds, names, strict=True)) | ({builds[-1]: names[0]} if has_release else {})
+    return gate.complete_campaign(path, write_scenario(workspace, names, 2)), clients
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -39,8 +46,13 @@ def test_verdict_depends_only_on_the_files(gate, workspace, seed):
         (shifted, "incomplete", "inconclusive"),
         (workspace.rebuild_client(correct["c"]), "clean", "fixed"),
     ]
+    faulty_client = "c"
     for build, verdict, status in random.sample(releases, len(releases)):
         builds = random.sample([build, *correct.values()], 4)
-        campaign = complete_campaign(gate, workspace, random, builds)
+        # Only `fixed` needs a declared successor. A kept bug must fail the gate without any declaration.
+        declared_clients = {build: faulty_client} if status == "fixed" else {}
+        campaign, clients = complete_campaign(gate, workspace, random, builds, declared_clients)
+        # A finding has the builds of the last campaign that reproduced it.
+        faulty_client = clients.get(faulty["c"], faulty_client)
         gate.assert_verdict(campaign, verdict)
         assert gate.list_findings(campaign)[finding]["status"] == status

@@ -146,18 +146,22 @@ class TrialRunner:
         bindings = self._bindings
         variants = bind_scenario(simulator, lineage.old_digests, scenario, bindings) if bindings else {}
         others = bind_all_roles(simulator, lineage.old_digests, lineage, scenario)
-        for variant, binding in (variants | others | variants).items():
+        reproduction, remaining = self._reproductions.get(run), iter((variants | others | variants).items())
+        for variant, binding in remaining:
             self._filter.builder.sink.start_submitted_scenario()
             result = simulator.run(variant)
-            if (reproduction := self._reproductions.get(run)) and self._add_recorded_hit(
-                reproduction, binding, variant, result
-            ):
+            if reproduction and self._add_recorded_hit(reproduction, binding, variant, result):
                 return self._filter.list_problems(variant)
             problems += self._filter.check_run(simulator, variant, result, is_strict=is_minimized)
             if not problems and form and form.is_shown_by(simulator, variant, scenario, result):
                 problems.append(self._describe_recurrence(variant))
             if problems:
                 break
+        if reproduction and all(problem.code != "same_cause" for problem in problems):
+            # A renamed build can diverge in another role first. Only its old role gives the recorded values.
+            for variant, binding in remaining:
+                if self._add_recorded_hit(reproduction, binding, variant, simulator.run(variant)):
+                    return self._filter.list_problems(variant)
         return problems
 
     def run_trial(self, trial: Trial) -> TrialResult:
