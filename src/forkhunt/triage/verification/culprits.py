@@ -70,12 +70,12 @@ class Roles:
         self.successors = frozenset().union(*self._successors.values())
 
     def is_faulty(self, culprit: str) -> bool:
-        """Test whether a new build that acts as `culprit` did has the bug.
+        """Test whether evidence or a declaration shows that `culprit` has the bug."""
+        return culprit in self._faulty
 
-        In a tie, either side may adopt the other's behavior, unless the one that stood out is unchanged.
-        """
-        is_unchanged_subject = self._subjects == (culprit,) and bool(self._lineage.list_copies(culprit))
-        return culprit in self._faulty or is_unchanged_subject
+    def is_unchanged_subject(self, culprit: str) -> bool:
+        """Test whether `culprit` is the only subject of the symptom, and a new build has its file."""
+        return self._subjects == (culprit,) and bool(self._lineage.list_copies(culprit))
 
     def list_bindings(self) -> list[Binding]:
         """Return the main binding, and others in which each successor has the role of a culprit."""

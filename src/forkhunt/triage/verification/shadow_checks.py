@@ -21,7 +21,8 @@ from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.run import NEVER, get_faulty_nodes
 from forkhunt.triage import tuning
 from forkhunt.triage.detection.stalls import Stall
-from forkhunt.triage.substitution import has_exact_shadows
+from forkhunt.triage.faults import list_run_faults
+from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shadows
 from forkhunt.triage.verification.build_comparison import BuildComparison, NodeComparison
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.exercise import OldHit
@@ -199,6 +200,30 @@ class ShadowChecker:
             if _find_difference(old[left], old[right]) != _NEVER
         }
 
+    @cached_property
+    def _violating_builds(self) -> set[str]:
+        """The old builds that break a rule or compute a wrong value, in the old run or on all its nodes."""
+        simulator, scenario = self._form.simulator, self._form.scenario
+        variants = (create_uniform_scenario(scenario, name) for name in simulator.client_names)
+        return {
+            fault.client
+            for variant in (scenario, *variants)
+            for fault in list_run_faults(simulator, variant)
+            if fault.basis in ("broken_rule", "reference_model")
+        }
+
+    def _is_repetition_rejected(self, culprit: str) -> bool:
+        """Test whether a new build that acts as `culprit` did contradicts a fix.
+
+        In a tie, either side may adopt the other's behavior. If the subject is unchanged, the others can also
+        have copied its bug, so that requires evidence against them and none against the subject.
+        """
+        if self._roles.is_faulty(culprit):
+            return True
+        return self._roles.is_unchanged_subject(culprit) and (
+            not self._violating_builds or culprit in self._violating_builds
+        )
+
     def _check_step(self, node: int, outputs: NodeComparison, culprit: str, step: _Step) -> _Outcome:
         """Compare the builds that have followed the old `culprit` up to `step`."""
         history, end = _list_votes(outputs.old[culprit], step), (step[0], step[1] + 1)
@@ -226,6 +251,6 @@ class ShadowChecker:
             return _Outcome(correction=correction)
         # If an old build that is no culprit acts alike, the difference can be the bug of a third one.
         is_own_step = all(name in self._roles.culprits for name in old if old[name] == old[culprit])
-        if repeating and is_own_step and self._roles.is_faulty(culprit):
+        if repeating and is_own_step and self._is_repetition_rejected(culprit):
             return _Outcome(repeating=repeating)
         return _Outcome(_list_minority(new), correction=correction)
