@@ -116,6 +116,8 @@ the next test adds no key. tests/cluster/test_closures.py checks that accepted k
 | daemons/test_daemon_fixes.py | The true fixes in `faulty_write_at_another_height` and `fix_of_a_frequent_bug_...` (2) | `missed_rules`, `substitution` |
 | native/test_moved_reports.py | Every true fix that removes the trigger's file operation (3 were xfail) | `missed_rules` |
 | native/test_moved_reports.py | Every true fix of a failure that only `log.failure` showed (1 was xfail) | `log_failure` |
+| gate/test_broken_builds.py | `rare_report_follows_its_build_until_it_is_fixed`, where no build succeeds `c-previous` | One closure, then `clean` |
+| daemons/test_daemon_fixes.py | `release_after_the_fix_of_one_of_two_disagreeing_builds` (was xfail) | `fixed` by the keys of the first fix |
 | raft/, third_party/ | The true fix in `test_rare_bug.py`, `stored_contradiction_after_a_fork`, `fix_of_a_fork_of_one_timing` (was xfail) | `weak_evidence` |
 
 Tests of kept bugs still assert that the result is not `fixed`. Where they matched an English reason, they now match a code or only the status.
@@ -127,3 +129,12 @@ and the search moves the crash between the two.
 These tested only deleted code, and went with it: `vote_that_was_only_early_is_not_repeated_by_a_later_one`, `variants_keep_their_times_after_enough_similar_hits`,
 and the assertions on `has_untested_upgrade` in search/test_upgrades.py. Step 4 now covers missing upgrades, in test_report_doubts.py.
 `changed_source_of_an_upgrade_is_no_fix` is stricter: the old source always stays, unless it is the declared culprit.
+
+The [independent check](../checks/tester-fixes.md) added these to the list:
+
+- `previous_release_hides_no_doubt_on_the_new_build` had lost its assertion on the new build, and `search_around_a_report_needs_a_successor_that_does_not_show_it`
+  its case with such a successor. Both kept a bug out, and [the behavior had gone with them](../bugs/kept-bugs-that-passed-the-new-test.md).
+  The first is restored in triage/test_kept_bugs.py, and the other successors get the whole test again, with its search.
+- `self_contradiction_gets_the_comparison_of_timings` patched a limit, and now uses a release that keeps the bug.
+- `doubt_is_kept_whatever_else_blocks` and `failure_is_a_doubt_only_if_it_remains_and_no_rerun_shows_it` now expect `reproduces`, which is stricter.
+- A rerun has no search, so `rerun_counts_a_rejected_scenario_and_runs_the_others` lost its case with a budget. The tests of submitted reruns pass `is_submitted`.

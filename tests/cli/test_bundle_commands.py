@@ -6,6 +6,7 @@ import signal
 import tempfile
 import zipfile
 from collections.abc import Callable
+from contextlib import suppress
 from html.parser import HTMLParser
 from pathlib import Path
 from unittest.mock import Mock
@@ -21,6 +22,7 @@ from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.model import abi
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.finding import Report
+from forkhunt.model.fixes import FixResult
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.plugin import Raft
@@ -186,6 +188,18 @@ def test_direct_result_precedes_a_test_that_times_out(simulated, monkeypatch, ca
     assert run_command(arguments.split()) == 125
     assert "Reproduced in 0 of 1 replays." in outputs[0]
     assert "Inconclusive: the test did not finish within 5s." in capsys.readouterr().out
+
+
+def test_timeout_that_a_callback_loses_gives_no_fix(run_json, simulated, monkeypatch):
+    def lose_timeout(*_):
+        with suppress(BaseException):
+            signal.pause()
+        return FixResult("fixed")
+
+    monkeypatch.setattr("forkhunt.triage.verification.replay.verify_bundle", lose_timeout)
+    Path("right.wasm").write_bytes(create_stub(0xAA))
+    result = run_json("replay a.bundle --builds campaign.toml --timeout 0.5s --expect fixed", 125)
+    assert [reason["code"] for reason in result["reasons"]] == ["timeout"]
 
 
 def test_log_shows_one_node_and_cannot_control_the_terminal(run_text, simulated):

@@ -6,6 +6,7 @@ See journal/bugs/false-evidence-of-earlier-releases.md.
 import pytest
 from cluster_harness import create_spec
 from fake_engine import HALT, WEAK_EVIDENCE, Behavior, create_fix, write_builds
+from msgspec import structs
 from test_blocking_reports import FAILURE, submit_reports
 from test_reruns import PASSED
 
@@ -15,21 +16,24 @@ from forkhunt.model.fixes import FixReason
 UNREPRODUCED = FixReason("unreproduced")
 
 
-def waive_reasons(cluster, worker, campaign, recheck_reasons=(UNREPRODUCED,)):
+def waive_reasons(cluster, worker, campaign, recheck_reasons=(UNREPRODUCED,), status="inconclusive"):
     """Complete the tasks of `campaign`, and return how many waivers it then needs."""
     while not cluster.admin.get_campaign(campaign).is_settled:
         for task in worker.poll_tasks():
             if isinstance(task, tasks.ExploreTask):
                 worker.complete_unit(task)
             elif isinstance(task, tasks.RecheckTask):
-                worker.submit_outcome(task, tasks.Rechecked(create_fix(*recheck_reasons)))
+                result = create_fix(*recheck_reasons)
+                fix = structs.replace(result.fix, status=status)
+                worker.submit_outcome(task, tasks.Rechecked(structs.replace(result, fix=fix)))
             else:
                 worker.submit_outcome(
                     task, tasks.Minimized(FAILURE) if isinstance(task, tasks.MinimizeTask) else PASSED
                 )
     reasons = cluster.admin.get_verdict(campaign).reasons
     for reason in reasons:
-        cluster.admin.make_decision(api.DecisionRequest(campaign, "waive", reason.subject, "false", campaign))
+        request = api.DecisionRequest(reason.subject + campaign, "waive", reason.subject, "false", campaign)
+        cluster.admin.make_decision(request)
     return len(reasons)
 
 
@@ -57,6 +61,18 @@ def test_report_that_its_replaced_builds_no_longer_show_needs_one_waiver(cluster
     waive_reasons(cluster, worker, submit_reports(cluster, worker, FAILURE))
     campaigns = (cluster.start_campaign(Behavior(salt=salt), scenario_limit=4) for salt in (1, 2))
     assert [waive_reasons(cluster, worker, item, (reason,)) for item in campaigns] == expected
+
+
+@pytest.mark.parametrize("status", ["reproduces", "inconclusive"])
+def test_waiver_of_a_shipped_release_does_not_cover_its_unverified_successor(cluster, worker, status):
+    waive_reasons(cluster, worker, submit_reports(cluster, worker, FAILURE))
+    builds = write_builds(cluster.directory / "inputs", Behavior())
+    builds["beta"] = write_builds(cluster.directory / "inputs", Behavior(salt=1))["alpha"]
+    campaign = cluster.admin.start_campaign(create_spec(builds, scenario_limit=4), builds).id
+    reasons = FixReason("unchanged_culprit", ("alpha",)), FixReason("unverified_successor", ("beta",))
+    assert waive_reasons(cluster, worker, campaign, reasons, status) == 2
+    verdict = cluster.admin.get_verdict(campaign)
+    assert (verdict.verdict, len(verdict.waivers)) == ("clean", 2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report follows the digest that it names")

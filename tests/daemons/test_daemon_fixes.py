@@ -245,3 +245,38 @@ def test_dropping_the_faulty_release_for_one_of_the_old_campaign_is_a_fix(load_d
     kept = old.simulator.builds["old"]
     copy = replace_settings(kept, structs.replace(read_settings(kept), release_of="old"))
     assert verify_first_hit(old, create_engine("daemon", {"old": kept, "copy": copy}), [PLAIN]).is_fixed
+
+
+def test_bug_that_returns_in_all_releases_of_a_campaign_reopens_its_finding(load_daemons):
+    old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
+    first = verify_first_hit(old, load_daemons("results_server", "", "RELEASE=3"), [PLAIN])
+    correct, reverted = (
+        first.verify_later_release(
+            load_daemons("results_server", macros, f"RELEASE=4 {macros}").simulator.builds
+        )
+        for macros in ("HAS_NEW_FEATURE", "HAS_NEW_FEATURE WRONG_RESULTS=1")
+    )
+    assert (first.status, correct.evidence) == ("fixed", ["accepted"])
+    assert set(reverted.codes) == {"substitution"} and not set(reverted.fix.keys) <= set(first.fix.keys)
+
+
+def create_limit(macros, reason):
+    return pytest.param(macros, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "macros",
+    [
+        "FAULT_HEIGHT=6",
+        create_limit("FAULT_HEIGHT=40", "no variant has that many heights"),
+        create_limit("HIDDEN_ID_SHIFT=7", "no event or value shows the state that the bug needs"),
+    ],
+)
+def test_daemon_that_follows_the_old_run_with_a_moved_bug_is_not_fixed(load_daemons, macros):
+    bug = "PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
+    old, new = (
+        load_daemons("chain_bugs", "PLAIN_VALUES", f"{bug} {item}")
+        for item in ("RELEASE=2", f"RELEASE=3 {macros}")
+    )
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    assert not verify_first_hit(old, new, [scenario]).is_fixed

@@ -7,6 +7,8 @@ import pytest
 from fix_harness import verify_report
 from msgspec import structs
 
+from forkhunt.cli.main import run_command
+from forkhunt.files.bundle import Bundle, write_bundle
 from forkhunt.files.loading import load_scenario
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
@@ -88,7 +90,7 @@ def test_script_that_its_stage_does_not_follow_up_is_stored(load_patched, monkey
     ("new_patches", "expected"), [(["endless-loop"], "fixed"), (["endless-loop", "trap-at-height-2"], "kept")]
 )
 def test_fix_of_the_bug_behind_a_slow_step_need_not_remove_the_slow_step(
-    build_clients, load_engine, new_patches, expected
+    build_clients, load_engine, tmp_path, new_patches, expected
 ):
     def load_release(*names):
         return load_engine(build_clients(patches=[DIRECTORY / "patches" / f"{name}.patch" for name in names]))
@@ -107,3 +109,10 @@ def test_fix_of_the_bug_behind_a_slow_step_need_not_remove_the_slow_step(
     report = structs.replace(report, minimized_scenario=report.scenario)
     result = verify_report(report, old.simulator.builds, new.simulator.builds)
     assert ("fixed" if result.is_fixed else "kept") == expected, result
+    # The slow step also occurs in the direct replay.
+    builds, version = old.simulator.builds, old.simulator.protocol.version
+    bundle = Bundle(protocol="nerova", protocol_version=version, builds=builds, report=report)
+    write_bundle(path := tmp_path / "report.bundle", bundle)
+    options = [f"--build={name}={build.path}" for name, build in new.simulator.builds.items()]
+    exit_code = run_command(["replay", str(path), *options, "--expect", "fixed", "--jobs", "1"])
+    assert exit_code == {"fixed": 0, "reproduces": 1, "inconclusive": 125}[result.status]

@@ -52,7 +52,11 @@ class _Timeout(BaseException):
 
 @contextmanager
 def _limit_duration(timeout_s: float | None) -> Iterator[None]:
+    has_expired = False
+
     def raise_timeout(*_: object) -> NoReturn:
+        nonlocal has_expired
+        has_expired = True
         raise _Timeout
 
     if timeout_s is None:
@@ -66,6 +70,9 @@ def _limit_duration(timeout_s: float | None) -> Iterator[None]:
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, previous)
+    if has_expired:
+        # The lost exception has cut a run short, so the result of the block is invalid.
+        raise _Timeout
 
 
 def _verify_with_progress(
@@ -160,7 +167,7 @@ def run_replay(
     Only a campaign id needs the cluster.
     """
     from forkhunt.explain.replay import describe_fix, describe_replay
-    from forkhunt.triage.verification.replay import bind_bundle, replay_bundle
+    from forkhunt.triage.verification.replay import bind_bundle, can_be_other_bug, replay_bundle
 
     tracer, timeout_s = (
         Tracer(trace_path, log_node, export, as_json),
@@ -208,7 +215,9 @@ def run_replay(
             replay = replay_bundle(opened, builds, repeat, stop_event, on_step)
         output, lines = describe_replay(opened, replay)
         is_missed = replay.reproduced_count < repeat and replay.result.ending != "stopped"
-        needs_test = is_missed and not (replay.is_own_builds or replay.reproduced_count)
+        needs_test = not replay.is_own_builds and (
+            (is_missed and not replay.reproduced_count) or can_be_other_bug(opened, replay)
+        )
         status: FixStatus = "reproduces" if replay.reproduced_count else "inconclusive"
         if needs_test and as_json:
             print_progress("\n".join(lines))

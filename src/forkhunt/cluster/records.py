@@ -78,7 +78,7 @@ class FixCheck(Record):
     @property
     def required_keys(self) -> frozenset[str]:
         """The keys that a closure or another fix must accept. An inconclusive check has at least one."""
-        if self.result.status == "inconclusive":
+        if self.result.status == "inconclusive" or self.result.has_unverified_successor:
             return frozenset(self.result.keys or [self.origin])
         return frozenset(self.assumed_keys if self.result.status == "fixed" else ())
 

@@ -12,7 +12,7 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage.detection.reports import ObservedReport, find_report_evidence
 from forkhunt.triage.replay.opened_bundle import OpenBundle
-from forkhunt.triage.verification.replay import Replay
+from forkhunt.triage.verification.replay import Replay, can_be_other_bug
 
 _NEXT_STEP: Final = (
     "If you know that the bug is fixed, run a campaign on these builds, and accept the fix once with "
@@ -55,6 +55,8 @@ def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any],
         lines.append('The scenario has crash_model = "weak"; `forkhunt explain` says whether that is needed.')
     if result.divergences and not is_own_builds and not reproduced_count:
         lines.append(f"These builds diverge at another height: {result.divergences[0].height}.")
+    if can_be_other_bug(opened, replay):
+        lines.append("On other builds, this symptom can have another cause.")
     return output, lines
 
 

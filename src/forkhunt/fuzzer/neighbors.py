@@ -122,7 +122,9 @@ class NeighborGenerator:
         [parent] = random.choices(self._parents, self._weights)
         mutations: list[Callable[[Scenario], Scenario]] = [self._mutate_scenario, lambda scenario: scenario]
         if parent.rules:
-            mutations += [self._scale_times, self._scale_times, self._postpone_rules]
+            mutations += [self._scale_times] * 2
+        # Without rules, this only adds heights or a round.
+        mutations.append(self._postpone_rules)
         if any(isinstance(rule, Submit) and isinstance(rule.transaction, Struct) for rule in parent.rules):
             mutations += [self._move_number] * 2
         if self._simulator.protocol.has_connections and any(isinstance(rule, Crash) for rule in parent.rules):

@@ -33,6 +33,7 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
         "the bug is gone from these runs, but it depends on timing, which a release can shift: the old "
         "builds show it in only {hit_count} of {run_count} runs with other seeds and clocks"
     ),
+    "unverified_successor": "without the builds that keep the bug, {clients} is inconclusive ({codes})",
     "timeout": "the test did not finish within {timeout}",
 }
 _EVIDENCE: Final[dict[EvidenceKind, str]] = {

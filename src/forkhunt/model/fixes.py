@@ -11,7 +11,7 @@ FixReasonCode = Literal[
     "same_cause", "divergence", "blocking_report", "rejected", "unreproduced", "unchanged_culprit",
     "no_successor", "shadow_dispute", "substitution", "missing_sanitizer", "missed_nodes", "tie",
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
-    "timeout", "repeated_output", "same_symptom", "missed_request",
+    "timeout", "repeated_output", "same_symptom", "missed_request", "unverified_successor",
 ]  # fmt: skip
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]
 
@@ -78,6 +78,11 @@ class FixResult(Record):
     keys: tuple[str, ...] = ()
     replay_count: int = 0
     variant_count: int = 0
+
+    @property
+    def has_unverified_successor(self) -> bool:
+        """Whether a build can have the bug of a report, beside those that a waiver of it would cover."""
+        return any(reason.code == "unverified_successor" for reason in self.reasons)
 
 
 def get_recorded_run(reproduction: Reproduction) -> RecordedRun:

@@ -1,7 +1,7 @@
 // Finalizes a height every 20 ms. The chain's id is the wall clock of the first start, plus ID_SHIFT.
 // RARE_BUG needs one id, and FREQUENT_BUG one in three. Either makes FAULT happen at FAULT_HEIGHT.
 // DAMAGING_BUG stores a flag for one id in three. It gives FAULT on any build with READS_DAMAGE.
-// With PLAIN_VALUES, nodes agree even if their wall clocks differ.
+// With PLAIN_VALUES, nodes agree even if their wall clocks differ. HIDDEN_ID_SHIFT then changes no value.
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -11,6 +11,9 @@
 #define WRONG_VALUE value++
 #ifndef ID_SHIFT
 #define ID_SHIFT 0
+#endif
+#ifndef HIDDEN_ID_SHIFT
+#define HIDDEN_ID_SHIFT 0
 #endif
 #ifndef STEP_US
 #define STEP_US 20000
@@ -27,7 +30,7 @@ int main(void) {
         struct timespec now;
         usleep(1000000); // A skew starts after the first step.
         clock_gettime(CLOCK_REALTIME, &now);
-        state.id = (now.tv_sec - 1) % 100 * 1000 + now.tv_nsec / 1000000 + ID_SHIFT, state.height = 0;
+        state.id = (now.tv_sec - 1) % 100 * 1000 + now.tv_nsec / 1000000 + ID_SHIFT + HIDDEN_ID_SHIFT, state.height = 0;
     }
     while (usleep(STEP_US), ++state.height) {
 #ifdef PLAIN_VALUES

@@ -91,6 +91,10 @@ class Form(ABC):
     def find_masked_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
         """As `find_hit`, if the item's mask also removes that symptom."""
 
+    @abstractmethod
+    def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
+        """Test whether a mask that removes the recorded hit leaves `hit`, a result of `find_hit`."""
+
     def has_problem(
         self, simulator: Simulator, scenario: Scenario, result: RunResult, roles: Collection[str]
     ) -> bool:
@@ -168,6 +172,11 @@ class FindingForm(Form):
                 return OldHit(scenario, result, divergence)
         return None
 
+    def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
+        if not (isinstance(hit.evidence, Divergence) and self._mask):
+            return False
+        return not _is_removed(simulator, Hit(hit.scenario, hit.result, hit.evidence), self._mask)
+
     def _repeat_run(self) -> OldHit | None:
         result, reproduction = self.simulator.run(self.scenario), self._reproduction
         divergence = find_divergence(result, reproduction) or result.get_divergence(reproduction.height)
@@ -240,6 +249,14 @@ class ReportForm(Form):
         occurrence = Occurrence(simulator, self._report, scenario)
         hit = self._find_occurrence(occurrence, simulator)
         return hit if hit and occurrence.is_removed_by([self._report.form]) else None
+
+    def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
+        occurrence = Occurrence(simulator, self._report, hit.scenario)
+        return self._is_removed_by_mask and not occurrence.is_removed_by([self._report.form])
+
+    @cached_property
+    def _is_removed_by_mask(self) -> bool:
+        return self.has_mask and self.find_masked_hit(self.simulator, self.scenario) is not None
 
     def has_problem(
         self, simulator: Simulator, scenario: Scenario, result: RunResult, roles: Collection[str]

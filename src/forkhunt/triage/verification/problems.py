@@ -32,6 +32,10 @@ def _get_symptom(identity: KnownReport) -> object:
     )
 
 
+def _list_names(identity: KnownReport) -> tuple[str, ...]:
+    return (identity.client,) if identity.client else identity.suspects
+
+
 class ProblemFilter:
     """Watches `builder` for the bug of `target`.
 
@@ -90,14 +94,14 @@ class ProblemFilter:
         builder.add_incidental_hits()
         hits, self._hit_count = builder.new_hits[self._hit_count :], len(builder.new_hits)
         identities = list(self._find_blocking_identities(scenario))
-        if any(match.cause in self._causes for match in builder.hits.duplicates) or any(
-            map(self._is_recurrence, identities)
-        ):
-            return [FixReason("same_cause", fields=(seed,))]
+        recurrences = list(filter(self._is_recurrence, identities))
+        if recurrences or any(match.cause in self._causes for match in builder.hits.duplicates):
+            names = {name for item in recurrences for name in _list_names(item)}
+            return [FixReason("same_cause", tuple(sorted(names)), (seed,))]
         divergences = [*divergences, *self._select_divergences([hit.divergence for hit in hits], is_strict)]
         reasons = [FixReason("divergence", (), (seed, ("height", item.height))) for item in divergences[:1]]
         for identity in identities:
-            clients = (identity.client,) if identity.client else identity.suspects
+            clients = _list_names(identity)
             if is_strict or self._is_report_of_finding(identity):
                 reasons.append(FixReason("blocking_report", clients, (seed, ("kind", identity.kind))))
         return reasons
@@ -118,7 +122,7 @@ class ProblemFilter:
         return (item for item in sorted(identities, key=repr) if create_report(item, scenario).is_blocking)
 
     def _names_successor(self, identity: KnownReport) -> bool:
-        names = {identity.client} if identity.client else set(identity.suspects)
+        names = set(_list_names(identity))
         return not names or not names.isdisjoint(self._successors)
 
     def _is_report_of_finding(self, identity: KnownReport) -> bool:

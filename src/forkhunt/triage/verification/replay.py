@@ -17,7 +17,7 @@ from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.detection.reports import is_report_reproduced, is_report_shown
 from forkhunt.triage.replay.opened_bundle import OpenBundle
-from forkhunt.triage.replay.reproduction import is_reproduced
+from forkhunt.triage.replay.reproduction import find_divergence, is_reproduced
 from forkhunt.triage.unit_result import observe_task
 from forkhunt.triage.verification.binding import bind_scenario
 from forkhunt.triage.verification.lineage import Lineage
@@ -86,6 +86,18 @@ def replay_bundle(
     ]
     reproduced_count = _count_reproduced(simulator, opened, results, is_own_builds)
     return Replay(results[0], replay_count, reproduced_count, is_own_builds)
+
+
+def can_be_other_bug(opened: OpenBundle, replay: Replay) -> bool:
+    """Test whether other builds have only the item's symptom, so that the test of a fix has to decide.
+
+    The recorded values identify a finding. Without a cause, nothing but the height does.
+    """
+    if replay.is_own_builds or replay.result.ending == "stopped" or not replay.reproduced_count:
+        return False
+    if opened.reproduction is None:
+        return True
+    return opened.bundle.cause is not None and find_divergence(replay.result, opened.reproduction) is None
 
 
 def _count_reproduced(

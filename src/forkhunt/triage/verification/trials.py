@@ -116,6 +116,7 @@ class TrialRunner:
         self._bindings = bindings = [
             binding for roles in self._all_roles for binding in roles.list_bindings()
         ]
+        self.successors = frozenset().union(*(roles.successors for roles in self._all_roles))
         cause = None if target.report else target.cause
         self.causes = list(dict.fromkeys(_bind_cause(cause, binding) for binding in bindings if cause))
         self._parents: dict[int, list[Scenario]] = {}
@@ -125,8 +126,7 @@ class TrialRunner:
     def use_builder(self, builder: UnitResultBuilder) -> Iterator[ProblemFilter]:
         """Within the block, `builder` gets all runs of the new builds. It must know `causes`."""
         hits = [form.hit for form in self.forms if isinstance(form, FindingForm) and form.hit]
-        successors = frozenset().union(*(roles.successors for roles in self._all_roles))
-        self._filter = ProblemFilter(builder, self.request.target, self.causes, hits, successors)
+        self._filter = ProblemFilter(builder, self.request.target, self.causes, hits, self.successors)
         yield self._filter
         self._filter = None
 
@@ -164,6 +164,18 @@ class TrialRunner:
                     return self._filter.list_problems(variant)
         return problems
 
+    def list_returns(self, form_index: int) -> list[FixReason]:
+        """Return a reason for each substitution in which one form has its symptom again.
+
+        Other problems do not count, because a later release may differ from the old builds in other ways.
+        """
+        form, reasons = self.forms[form_index], []
+        for cluster in self._list_clusters(form_index, form.scenario) if form.hit else ():
+            with suppress(InputError):
+                if cluster.old_roles and form.find_hit(cluster.simulator, cluster.scenario):
+                    reasons.append(FixReason("substitution", cluster.successors))
+        return reasons
+
     def run_trial(self, trial: Trial) -> TrialResult:
         """Run `trial`. A variant that the plug-in or a runtime refuses has no result."""
         assert self._filter is not None
@@ -191,7 +203,8 @@ class TrialRunner:
         simulator = self.comparison.apply_new_clock(form.simulator)
         random = self._create_random(trial, self.comparison.old_simulator)
         if trial.kind == "timing":
-            return form.find_hit(simulator, shift_timing(random, form.scenario))
+            hit = form.find_hit(simulator, shift_timing(random, form.scenario))
+            return None if hit is None or form.has_other_cause(simulator, hit) else hit
         generator = NeighborGenerator(random, simulator, [form.scenario])
         return form.find_masked_hit(simulator, shift_timing(random, generator.generate_variant()))
 

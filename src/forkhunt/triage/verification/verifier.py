@@ -5,11 +5,12 @@ decides everything else once (journal/decisions/test-of-a-fix.md).
 """
 
 import hashlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import count
 
 import msgspec
 
+from forkhunt.model.build import Build
 from forkhunt.model.fixes import FixEvidence, FixReason, FixResult
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import WorkBudget
@@ -100,6 +101,8 @@ class _Verification:
             self._add_observations([FixReason("unchanged_culprit", tuple(unchanged))], key)
         self._work += budget.spent
         if key in self._request.accepted_keys:
+            # Without the old builds, a campaign can lack the files or the reference that show the bug.
+            self._add_observations(self._runner.list_returns(index))
             self._evidence.append(FixEvidence("accepted"))
         elif len(self._reasons) == reason_count and not self._has_problem:
             outcome = self._find_obstacle(index) or self._find_evidence(index, shadows)
@@ -205,6 +208,14 @@ class _Verification:
 
 def _hash_parts(*parts: object) -> str:
     return hashlib.sha256(msgspec.json.encode(parts)).hexdigest()[:16]
+
+
+def add_unverified_successors(fix: FixResult, other_fix: FixResult, builds: Mapping[str, Build]) -> FixResult:
+    """Add to `fix` that the successors `builds` have the inconclusive `other_fix` of their own."""
+    codes = ", ".join(dict.fromkeys(reason.code for reason in other_fix.reasons))
+    reason = FixReason("unverified_successor", tuple(sorted(builds)), (("codes", codes),))
+    key = _hash_parts(reason.code, other_fix.keys, sorted(build.digest for build in builds.values()))
+    return msgspec.structs.replace(fix, reasons=(*fix.reasons, reason), keys=(*fix.keys, key))
 
 
 def verify_fix(

@@ -59,12 +59,15 @@ def find_untestable_waivers(state: CoordinatorState, builds: BuildState) -> dict
 def needs_fix(state: CoordinatorState, campaign: CampaignState, item: str) -> bool:
     """Test whether the verdict of `campaign` depends on the rechecks of `item`.
 
-    A report that names its builds blocks by itself, until it is waived.
+    A report that names its builds blocks by itself, until it is waived. That covers no successor of them.
     """
     if (report := fixes.find_tested_report(state, item)) is None:
         return True
     is_blocking = report.is_blocking or report.kind in campaign.spec.gate.blocking_reports
-    return is_blocking and not is_report_applicable(state, report, state.builds[campaign.build_set])
+    builds = state.builds[campaign.build_set]
+    checks = builds.rechecks[item].checks if item in builds.rechecks else ()
+    has_successor = any(check.result.has_unverified_successor for check in checks)
+    return is_blocking and (has_successor or not is_report_applicable(state, report, builds))
 
 
 def find_inconclusive_fixes(
@@ -95,11 +98,14 @@ def find_inconclusive_fixes(
             summary=f"{title}: {'; '.join(summaries)}; {counts}",
             item=item,
             clients=clients,
-            command=_format_command(campaign, item, {code for code, _ in codes}),
+            command=_format_command(campaign, item, subject, {code for code, _ in codes}),
         )
 
 
-def _format_command(campaign: CampaignState, item: str, codes: set[str]) -> str:
+def _format_command(campaign: CampaignState, item: str, subject: str, codes: set[str]) -> str:
+    if "unverified_successor" in codes:
+        # An item that reproduces cannot be closed.
+        return f"forkhunt findings waive {subject} --campaign {campaign.id} --reason TEXT"
     if codes & _CONTRADICTING_CODES:
         return f"forkhunt findings export {item}"
     if codes & {"tie", "unchanged_culprit"}:
