@@ -311,7 +311,7 @@ def test_undoing_a_format_change_fixes_a_downgrade(load_builds, rebuild_client, 
     rules = (structs.replace(UPGRADE.rules[0], client="c-previous"),)
     report = find_report(old, structs.replace(RARE_ID, rules=rules), "client_failure")
     result = verify_report(report, old, new, culprit="c" if declaration == "culprit" else None)
-    assert result.codes == ([] if declaration else ["unchanged_culprit"])
+    assert result.codes == ([] if declaration else ["unchanged_culprit", "unverified_successor"])
 
 
 def test_release_of_does_not_make_an_upgrade_between_rebuilds_a_fix(load_builds, rebuild_client):
