@@ -72,6 +72,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Check of waivers, closures and hidden details](checks/gate.md) |
 | 2027-01-10 | [Independent check of blame, shared halts and lost writes](checks/tester-blame.md) |
 | 2027-01-10 | [Independent check of the native runtime's fixes](checks/tester-native.md) |
+| 2027-01-10 | [Independent check of the test of a fix](checks/tester-fixes.md) |
 
 ## Bugs
 
@@ -277,6 +278,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A daemon that contradicted itself was blamed on every build](bugs/contradiction-blamed-on-every-build.md) |
 | 2027-01-10 | [A daemon that stopped answering its query got no report](bugs/unanswered-heights.md) |
 | 2027-01-10 | [A late copy of a start cost a campaign its turn](bugs/late-copy-of-a-start.md) |
+| 2027-01-10 | [A later fault decided the blame for a deviation](bugs/blame-for-a-later-fault.md) |
 | 2027-01-10 | [A long campaign collapsed, because applying a unit grew with its part number](bugs/part-number-masks.md) |
 | 2027-01-10 | [A real fork without faults was blamed on the description](bugs/real-fork-blamed-on-the-description.md) |
 | 2027-01-10 | [A rejected background request ended its node](bugs/failed-background-requests.md) |
@@ -290,8 +292,11 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Closures and fixes that gave a wrong `clean`](bugs/closures-that-gave-a-wrong-clean.md) |
 | 2027-01-10 | [Concurrent campaigns starved the downloads of builds](bugs/source-polls-starved-downloads.md) |
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |
+| 2027-01-10 | [Every verdict waited for minimizations that had the smallest share](bugs/minimizations-in-a-small-share.md) |
 | 2027-01-10 | [Explanations that marked the wrong step](bugs/explanations-of-the-wrong-step.md) |
+| 2027-01-10 | [Kept bugs that passed the new test of a fix](bugs/kept-bugs-that-passed-the-new-test.md) |
 | 2027-01-10 | [Old copies of all directories gave a stale `clean`](bugs/old-copies-of-all-directories.md) |
+| 2027-01-10 | [Requests waited for minutes inside one client](bugs/lock-convoy-in-the-client.md) |
 | 2027-01-10 | [Restarted ZooKeeper nodes exited after the default crash](bugs/zookeeper-exit-after-a-crash.md) |
 | 2027-01-10 | [The fix of a bug behind a slow step was never accepted](bugs/fix-behind-a-slow-step.md) |
 | 2027-01-10 | [The fleet benchmark crashed, and hid the cost of age](bugs/fleet-benchmark-hid-the-age.md) |
@@ -300,3 +305,4 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The subjects of waivers hashed English messages](bugs/waiver-subjects-hashed-text.md) |
 | 2027-01-10 | [The sync of a range made the whole file durable](bugs/range-syncs.md) |
 | 2027-01-10 | [The waiver of a failure covered another bug in the same code](bugs/waiver-of-a-failure-covered-another.md) |
+| 2027-01-10 | [Two gaps around the index of active work](bugs/gaps-in-the-activity-index.md) |
