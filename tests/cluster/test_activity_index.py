@@ -11,6 +11,7 @@ from test_stored_history import WORKER, create_spec, run_task
 from benchmarks.memory_cluster import MemoryCluster
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.scheduling.shares import find_awaited_builds
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS, ActivityIndex
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
@@ -205,3 +206,17 @@ def test_superseded_builds_that_are_blocked_under_other_client_names_settle():
     cluster.run_until_idle(run_failing_task)
     status = cluster.get_status(campaign)
     assert (status.verdict.verdict, status.is_settled) == ("blocked", True)
+
+
+def test_builds_that_settle_without_a_check_keep_their_share_for_the_grace_period():
+    """A reader can miss that moment, whichever task or close came last."""
+    cluster = MemoryCluster()
+    cluster.start_campaign(spec := create_spec(0))
+    cluster.run_until_idle(run_task)
+    cluster.start_campaign(create_spec(1, scenario_limit=None))
+    [unit] = cluster.poll_tasks(WORKER, 1, 1)
+    cluster.submit_outcome(WORKER, unit.task, *run_task(unit, hit_count=1))
+    assert spec.build_set.get_id() in find_awaited_builds(cluster.state)
+    unit = next(item for item in cluster.poll_tasks(WORKER, 2, 2) if isinstance(item.task, tasks.ExploreTask))
+    cluster.submit_outcome(WORKER, unit.task, run_task(unit)[0], tuning.SETTLEMENT_GRACE_S)
+    assert spec.build_set.get_id() not in find_awaited_builds(cluster.state)
