@@ -228,4 +228,13 @@ the workers also logged the start and end of each task.
 
 **With the activity index and read tokens (b1666fd0).** One run had 4 cores of a machine with a load of 100 to 145. It exited with 1: no violation in 246,654 requests, 10,290 of them
 `clean`, but the cycles `failing` and `hidden` were unfinished, and the worst failover took 99 s. From minute 9 to 17, requests took up to 256 s. That exceeds every socket timeout, so they
-waited inside the load's processes. Whether the load of the machine or the new lock of the tokens caused that is unknown. The lock has since been removed, and the check was not repeated.
+waited inside the load's processes. [lock-convoy-in-the-client.md](../bugs/lock-convoy-in-the-client.md) has what is known of the cause.
+
+Two further runs had 7 cores, which a CI run shared, and unchanged limits. Neither had a violation, or a refusal during a single fault.
+
+| Source | Load of the machine | Exit code | Requests | `clean` replies | Worst failover | Unfinished cycles |
+|---|---|---|---|---|---|---|
+| 858a3f3c | 71 to 97 | 1 | 198,707 | 0 | 0.96 s | `correct`, `failing`, `stopped` ([the cause](../bugs/minimizations-in-a-small-share.md)) |
+| 361107f5, with both fixes | 28 to 99; the CI ended after 6 minutes | 0 | 146,163 | 2,148 | 0.79 s | None |
+
+The second run had less load in its second half, so the pair does not isolate the gain of the fixes.
