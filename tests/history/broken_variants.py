@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.http import token_check
 from forkhunt.cluster.coordinator.replication import log, quorum
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.storage import log_store, node
@@ -40,7 +41,11 @@ def answer_from_cache() -> None:
         with suppress(UnavailableError):
             await synchronize(self, FALLBACK_DELAY_S)
 
+    async def ignore_token(self: token_check.TokenChecker, token: str) -> None:
+        """After a skipped read, a later token would look like a loss, which forbids every `clean`."""
+
     log.ReplicatedLog.synchronize = synchronize_if_possible
+    token_check.TokenChecker._check_token = ignore_token
 
 
 def skip_catch_up() -> None:
