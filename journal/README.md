@@ -63,12 +63,14 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Requests as scenario rules](decisions/request-rules.md) |
 | 2027-01-10 | [Scheduling costs what the active work costs](decisions/active-work.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
+| 2027-01-10 | [What remains of the wrong answers known at 7df98ba](decisions/state-of-the-known-bugs.md) |
 | 2027-01-10 | [Where a campaign's time goes on a real fleet](decisions/where-the-time-goes.md) |
 
 ## Independent checks
 
 | Date | Entry |
 |---|---|
+| 2027-01-10 | [Check of scheduling, restores and read tokens](checks/cluster.md) |
 | 2027-01-10 | [Check of waivers, closures and hidden details](checks/gate.md) |
 | 2027-01-10 | [Independent check of blame, shared halts and lost writes](checks/tester-blame.md) |
 | 2027-01-10 | [Independent check of the native runtime's fixes](checks/tester-native.md) |
@@ -289,6 +291,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A vote that preceded its quorum by any time got no report](bugs/votes-before-their-quorum.md) |
 | 2027-01-10 | [All nodes of a daemon started in the same nanosecond](bugs/equal-clocks-at-the-start.md) |
 | 2027-01-10 | [An endless loop got no scenario, or `clean`](bugs/endless-loops.md) |
+| 2027-01-10 | [An unchanged minority held the fix of a bug that the majority shared](bugs/unchanged-minority-held-a-true-fix.md) |
 | 2027-01-10 | [Closures and fixes that gave a wrong `clean`](bugs/closures-that-gave-a-wrong-clean.md) |
 | 2027-01-10 | [Concurrent campaigns starved the downloads of builds](bugs/source-polls-starved-downloads.md) |
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |

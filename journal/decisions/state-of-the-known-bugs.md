@@ -1,0 +1,17 @@
+# What remains of the wrong answers known at 7df98ba
+
+Date: 2027-01-10
+
+Every known wrong answer, loss and leak of 7df98ba, and each of the six faults that stopped a long campaign, got a fix with a test, and a check by a
+model tester who had not written it (`checks/`). These were narrowed after a real attempt, and not closed. docs/known-issues.md lists them for users.
+
+| Problem | What remains | Why |
+|---|---|---|
+| A moved or rare bug passes as `fixed` | A partial fix, a hashed amount, a rare bug beside a constant one without a mask, and a daemon that keeps its bug beyond the old run | No finite test tells these from a true fix ([test-of-a-fix.md](test-of-a-fix.md)). The last two come from evidence rules that spare true fixes a closure, so a stricter rule could close them. |
+| A shared halt is `clean` | Raft after a membership change, with a crash or unequal heights | [shared-halts-block.md](shared-halts-block.md) |
+| Old copies give a stale `clean` | A client without a token | No server can notice a valid earlier state. |
+| Early votes, and results that depend on the host | A vote within a second of its quorum; a step near the limit of CPU time; extreme recursion | [votes-before-their-quorum.md](../bugs/votes-before-their-quorum.md), [limits-of-the-host.md](../bugs/limits-of-the-host.md) |
+| The simulator's gaps blame a client | Gaps that only a log shows, and a hang at a refused feature | [simulator-gaps.md](../bugs/simulator-gaps.md) |
+| The demo fails on correct builds | Not shown to be gone | Two more causes appeared and were fixed. Twenty runs in a row are still to be made. |
+
+The testers only read the fixes for guessed lineage and for the dropped simulator version.
