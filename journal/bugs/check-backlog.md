@@ -44,6 +44,7 @@ recheck before they start the others.
 **Tests.** `tests/cluster/test_check_backlog.py`, and
 `test_rechecks_of_blocked_builds_use_up_neither_their_share_nor_that_of_older_builds` in `test_fleet_shares.py`.
 
-**A later gap in the grace period.** Only builds whose last task was a check got it. In the short history check, a release that settled with its unit or its close read `clean` once, fell to the
-smallest share, and was `incomplete` for the next 175 s. That happened in CI and in one of three runs on quiet cores; the others took 12 s. Now every settlement gets the period, except one by a stop,
-whose reply shows the verdict. With it for stops too, eight stopped releases took all executors from the search in `test_rechecks_on_old_releases_do_not_starve_the_search`.
+**A later gap in the grace period.** Only builds whose last task was a check get it. In the short history check, a release that settled with its unit or its close read `clean` once, fell to the
+smallest share, and was `incomplete` for the next 175 s. That happened in CI and in one of three runs on quiet cores; the others took 12 s. The gap is still open, with a strict xfail test.
+Giving the period to every settlement but a stop passed 12 runs of 12. But the fleet benchmark's test then hung twice, with agents in regenerations of over 100,000 simulated seconds, so it was reverted.
+Probably the stored sets got full shares for those. A fix has to keep regenerations out of the grace period.
