@@ -44,7 +44,12 @@ recheck before they start the others.
 **Tests.** `tests/cluster/test_check_backlog.py`, and
 `test_rechecks_of_blocked_builds_use_up_neither_their_share_nor_that_of_older_builds` in `test_fleet_shares.py`.
 
-**A later gap in the grace period.** Only builds whose last task was a check get it. In the short history check, a release that settled with its unit or its close read `clean` once, fell to the
-smallest share, and was `incomplete` for the next 175 s. That happened in CI and in one of three runs on quiet cores; the others took 12 s. The gap is still open, with a strict xfail test.
-Giving the period to every settlement but a stop passed 12 runs of 12. But the fleet benchmark's test then hung twice, with agents in regenerations of over 100,000 simulated seconds, so it was reverted.
-Probably the stored sets got full shares for those. A fix has to keep regenerations out of the grace period.
+**A later gap in the grace period.** Only builds whose last task was a check got it. In the short history check, a release that settled with its unit or its close read `clean` once, fell to the
+smallest share, and was `incomplete` for the next 175 s. That happened in CI and in one of three runs on quiet cores; the others took 12 s. Now every settlement gets the period, except one by a stop,
+whose reply shows the verdict. With it for stops too, eight stopped releases took all executors from the search in `test_rechecks_on_old_releases_do_not_starve_the_search`.
+
+That change hung the fleet benchmark's test, with all workers in regenerations of over 100,000 simulated seconds. The first guess was that builds in their
+grace period got a full share for those, so the period now excludes builds whose regenerations would outlast it. The short check's case then passed 12 runs of 12,
+but the benchmark's test still hung in 7 of 8. Its log showed 24 of 32 executors taking regenerations at once, before the new release had a unit. While that
+release waited for its rechecks, the idle executors got the older builds' regenerations as spare tasks. Those are no longer spare tasks while a campaign is open, and the
+benchmark ended in 6 runs of 6.

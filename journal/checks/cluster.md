@@ -8,7 +8,7 @@ The checked commit is 858a3f3c. The checker had not written it. Nobody else has 
 |---|---|---|
 | The four promises under faults | The [long history check](../decisions/history-check.md), twice | No violation. It exited with 1 at 858a3f3c, and with 0 at 361107f5, after [two](../bugs/minimizations-in-a-small-share.md) [fixes](../bugs/lock-convoy-in-the-client.md). |
 | That check is as strict as at 7df98ba | The diff of `tests/history` | Limits, faults, load, seeds and checker are unchanged. A recheck counts only if it is `fixed`. The test of a report's fix was a rerun and is now a recheck, so it is no longer recorded as a unit. The checker still reruns every known scenario itself. |
-| The short check left a cycle unfinished in CI | The stored log of that run, and repeats | A [gap in the grace period](../bugs/check-backlog.md). One of 3 repeats failed. It is still open: the attempted fix hung the fleet benchmark. |
+| The short check left a cycle unfinished in CI | The stored log of that run, and repeats | A [gap in the grace period](../bugs/check-backlog.md). One of 3 repeats failed before its fix, and none of 11 after it. The long check has not run with that fix. |
 | The short check catches a coordinator that answers from its cache | The whole short check | It once missed the stale `clean`. After a skipped read, that broken variant took a later token for a loss, so nothing was `clean`. The variant now also ignores tokens. The assertion is unchanged. |
 | A long campaign does not slow down | The part counter against an exact count, in 3,000 random histories of up to three schedulers, with part numbers up to 10⁹ | Never too high, the same in each tried order, and exact with one scheduler |
 | Stored sets of builds cost no scheduling time | A new property test against a full scan, with 90 seeds | [Two defects](../bugs/gaps-in-the-activity-index.md), now fixed: a stale `clean` from an old log, and a campaign that never settled |

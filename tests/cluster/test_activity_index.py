@@ -208,7 +208,6 @@ def test_superseded_builds_that_are_blocked_under_other_client_names_settle():
     assert (status.verdict.verdict, status.is_settled) == ("blocked", True)
 
 
-@pytest.mark.xfail(strict=True, reason="only builds whose last task was a check get the grace period")
 def test_builds_that_settle_without_a_check_keep_their_share_for_the_grace_period():
     """A reader can miss that moment, whichever task or close came last."""
     cluster = MemoryCluster()

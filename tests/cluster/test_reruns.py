@@ -285,7 +285,9 @@ def test_reruns_on_old_builds_get_only_a_share_of_a_busy_fleet_and_use_up_no_dur
     hits = tuple(b"%d" % index for index in range(10 * tasks.MAX_BATCH_LENGTH))
     duplicate = DuplicateHits("a", len(hits), fake_engine.create_reproduction(b"0", "a"), hits)
     outcome = tasks.Explored(ExploreResult(Statistics(), duplicates=(duplicate,)))
-    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, work_seconds=0.0)
+    # This unit ends the grace period of the first builds.
+    unit, cpu_seconds = worker.take_task(tasks.ExploreTask), tuning.SETTLEMENT_GRACE_S
+    worker.submit_outcome(unit, outcome, work_seconds=0.0, cpu_seconds=cpu_seconds)
     assigned = sorted(worker.poll_tasks(8), key=tasks.get_kind, reverse=True)
     assert [tasks.get_kind(task) for task in assigned] == ["rerun"] * 2 + ["explore"] * 6
     worker.submit_outcome(assigned[0], PASSED)

@@ -73,7 +73,9 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queu
             return
     yield from _find_rechecks(state, builds, fleet)
     yield from _find_reruns(state, fleet, shares, builds, fleet.executor_count)
-    yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
+    # An open campaign leaves executors idle only briefly, and a regeneration would keep them for long.
+    if shares.is_awaited(builds) or not shares.open_campaigns:
+        yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
 
 
 def choose_result_limits(

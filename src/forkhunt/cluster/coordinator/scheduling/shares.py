@@ -37,7 +37,12 @@ def find_awaited_builds(state: CoordinatorState) -> dict[str, BuildState]:
     hints, by_digest_key = state.hints, state.get_activity().by_digest_key
     ids = hints.unsettled_ids.union(
         (builds.id for key in reruns.find_current_keys(state) for builds in by_digest_key[key]),
-        (key for key in hints.grace_seconds if reruns.has_tasks(state, state.builds[key])),
+        (
+            key
+            for key in hints.grace_seconds
+            if reruns.is_in_grace_period(state, state.builds[key])
+            and reruns.has_tasks(state, state.builds[key])
+        ),
     )
     return {key: state.builds[key] for key in ids}
 

@@ -52,7 +52,7 @@ class SchedulingHints(Struct):
     usage: RecentUsage = field(default_factory=RecentUsage)
     # The build sets that have had tasks ever since a campaign on them closed or got a scenario.
     unsettled_ids: set[str] = set()
-    # By build set that has just settled with a check: the fleet's CPU seconds in which tasks unsettle it.
+    # By build set that has just settled: the fleet's CPU seconds in which tasks unsettle it.
     grace_seconds: dict[str, float] = {}
     # The build sets with a saved form whose merges this coordinator has yet to look for.
     ungrouped_ids: set[str] = set()

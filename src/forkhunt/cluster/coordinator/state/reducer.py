@@ -90,7 +90,9 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             campaign.elapsed_s = max(campaign.elapsed_s, record.elapsed_s)
             _update_close_reason(state, campaign)
             state.hints.unsettled_ids.add(campaign.build_set)
-            _update_unsettled_ids(state, state.builds[campaign.build_set])
+            # The reply to a stop shows the verdict, so a reader has seen that settlement.
+            builds = state.builds[campaign.build_set]
+            _update_unsettled_ids(state, builds, has_grace_period=record.reason != "stopped")
         case records.CampaignResumed():
             _resume_campaign(state, record)
         case records.UnitIssued():
@@ -102,7 +104,7 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             _complete_task(state, record)
             builds, is_check = state.builds[record.build_set], bool(record.rechecked or record.rerun_end)
             state.hints.add_cpu_seconds(Queue(builds.id, is_check and bool(builds.saved)), record.cpu_seconds)
-            _update_unsettled_ids(state, builds, has_grace_period=is_check and not builds.saved)
+            _update_unsettled_ids(state, builds)
         case records.TaskFailed():
             _fail_task(state, record)
             _update_unsettled_ids(state, state.builds[record.build_set])
@@ -177,13 +179,13 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
 
 
 def _update_unsettled_ids(
-    state: CoordinatorState, builds: BuildState, *, has_grace_period: bool = False
+    state: CoordinatorState, builds: BuildState, *, has_grace_period: bool = True
 ) -> None:
     if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
         return
     if builds.saved or not reruns.has_tasks(state, builds):
         state.hints.unsettled_ids.remove(builds.id)
-        if has_grace_period:
+        if has_grace_period and not builds.saved:
             state.hints.grace_seconds[builds.id] = tuning.SETTLEMENT_GRACE_S
 
 

@@ -232,6 +232,21 @@ def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     return {kind: count for kind, count in counts.items() if count}
 
 
+def is_in_grace_period(state: CoordinatorState, builds: BuildState) -> bool:
+    """Test whether `builds` has just settled, and owes no regenerations that would outlast its grace period.
+
+    No running task is cut short, so those would keep a full share long after the period has ended.
+    """
+    if builds.id not in state.hints.grace_seconds:
+        return False
+    regeneration_seconds = sum(
+        item.open_count * estimate_regeneration_seconds(state, builds, item.origin)
+        for item in list_regenerations(state, builds)
+        if not item.waiver
+    )
+    return regeneration_seconds <= tuning.SETTLEMENT_GRACE_S
+
+
 def has_tasks(state: CoordinatorState, builds: BuildState) -> bool:
     """Return whether `count_tasks` has any, without counting them all."""
     return (
