@@ -66,7 +66,7 @@ class RecordingInstance:
 
 
 class RecordingRuntime:
-    supports_snapshots = False
+    snapshots = coverage = interventions = None
     has_protocol_timers = True
     execution = ExecutionOptions()
 

@@ -27,7 +27,7 @@ def has_different_values(run):
     pairs = (pair for values in by_height.values() for pair in combinations(values.items(), 2))
     labels = (run.protocol.describe_value_difference(*pair) for pair in pairs)
     # After a crash, a shadow can cast another vote than its node, and count it.
-    is_comparable = not run.faulty_nodes and not run.disks
+    is_comparable = not run.faulty_nodes and not run.state.disks
     return any(label != OTHER_DECISION or is_comparable for label in labels) or bool(
         judge_run(run).divergences
     )

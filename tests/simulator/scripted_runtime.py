@@ -57,7 +57,7 @@ class ScriptedInstance:
 
 
 class ScriptedRuntime:
-    supports_snapshots = False
+    snapshots = coverage = interventions = None
     has_protocol_timers = True
     execution = ExecutionOptions()
 

@@ -45,6 +45,8 @@ class LeakyInstance:
 
 
 class LeakyRuntime:
+    snapshots = coverage = interventions = None
+
     def __init__(self, runtime, leak):
         self.runtime, self.leak, self.execution = runtime, leak, runtime.execution
 

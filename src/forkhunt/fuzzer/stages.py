@@ -12,7 +12,7 @@ from forkhunt.fuzzer.scheduler import Stage
 from forkhunt.fuzzer.scripts.stages import RepairFunction, create_script_stages
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.work import SearchOptions
-from forkhunt.observers.constants import list_wasm_builds
+from forkhunt.runtimes.interface import select_coverage
 
 
 def _create_small_options(unit: SearchUnit) -> SearchOptions | None:
@@ -49,7 +49,7 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
         unit.is_guided
         and protocol.has_variables
         and unit.corpus.is_started
-        and list_wasm_builds(unit.simulator)
+        and select_coverage(unit.simulator.runtimes)
     ):
         stages["operands"] = Stage(OperandStage(unit).run_iteration)
     if unit.is_guided:

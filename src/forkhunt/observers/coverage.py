@@ -16,11 +16,9 @@ from numpy.typing import NDArray
 from forkhunt.model.coverage import BuildCoverage, Coverage
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
-from forkhunt.observers.constants import list_wasm_builds
 from forkhunt.observers.native_coverage import NativeCoverage
 from forkhunt.runtimes.debug_info.block_lines import BlockLines
-from forkhunt.runtimes.interface import Runtime, RuntimeWrapper
-from forkhunt.runtimes.wasm.block_lines import load_block_lines
+from forkhunt.runtimes.interface import Runtime, RuntimeWrapper, select_coverage
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.work_clock import refund_ticks
 from forkhunt.simulator.result import RunResult
@@ -54,7 +52,7 @@ class CoverageCollector:
 
     def __init__(self, simulator: Simulator) -> None:
         self._simulator = simulator
-        self._builds = list_wasm_builds(simulator)
+        self._builds = select_coverage(simulator.runtimes)
         self._executed: dict[str, NDArray[np.bool_]] = {}
         self._tables: dict[str, _BuildTable] = {}
         self.native = NativeCoverage(simulator)
@@ -72,7 +70,7 @@ class CoverageCollector:
             with suppress(InputError):
                 # Probes only add to the fuel used, so a step that passes this limit passes it without them.
                 fuel = self._simulator.runtimes[client].execution.fuel
-                runtimes[client] = ProbedRuntime(build, Probes.BLOCKS, fuel_limit=fuel)
+                runtimes[client] = build.create_probed_runtime(Probes.BLOCKS, fuel)
         return runtimes
 
     def add_runtime(self, client: str, runtime: ProbedRuntime) -> None:
@@ -114,7 +112,7 @@ class CoverageCollector:
 
     def _load_table(self, client: str) -> _BuildTable:
         if client not in self._tables:
-            lines = load_block_lines(self._builds[client])
+            lines = self._builds[client].load_block_lines()
             code = lines.collect_all_code()
             self._tables[client] = _BuildTable(lines, code.count_lines(), code.count_functions())
         return self._tables[client]

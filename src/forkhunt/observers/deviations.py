@@ -97,8 +97,8 @@ def observe_deviations(run: Run, result: RunResult) -> RunResult:
     return result._replace(
         deviations=tuple(deviations),
         shadow_deviations=tuple(shadow_deviations),
-        shadow_failures=tuple(run.shadow_failures),
-        shadow_crashes=tuple(run.crashes),
+        shadow_failures=tuple(run.state.shadow_failures),
+        shadow_crashes=tuple(run.state.crashes),
     )
 
 
@@ -231,7 +231,7 @@ def _compare_until_decisive(
     run: Run, node: int, outputs: Table, shadows: Mapping[str, Table]
 ) -> Iterator[Deviation]:
     """A shadow is compared up to a differing proposal, vote or decision, or until it fails."""
-    failures = (*run.failures, *run.shadow_failures, *run.list_error_stops())
+    failures = (*run.state.failures, *run.state.shadow_failures, *run.list_error_stops())
     failure_times_ms = {failure.client: failure.time_ms for failure in failures if failure.node == node}
     # A full run has stored only some outputs of its last step.
     full_ms = run.memory["now"] if run.memory["is_exhausted"] else NEVER

@@ -3,10 +3,9 @@
 from contextlib import suppress
 from functools import lru_cache
 
-from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
-from forkhunt.observers.constants import list_wasm_builds
+from forkhunt.runtimes.interface import Coverage, select_coverage
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -14,12 +13,12 @@ from forkhunt.simulator.simulator import Simulator
 
 # One entry for each stage's probes, on the current build set and one other.
 @lru_cache(maxsize=4)
-def _load_runtimes(builds: tuple[tuple[str, Build], ...], probes: Probes) -> dict[str, ProbedRuntime]:
+def _load_runtimes(builds: tuple[tuple[str, Coverage], ...], probes: Probes) -> dict[str, ProbedRuntime]:
     runtimes = {}
     for name, build in builds:
         # Probes can take a function past a limit of wasmtime. That costs only the build's feedback.
         with suppress(InputError):
-            runtimes[name] = ProbedRuntime(build, probes)
+            runtimes[name] = build.create_probed_runtime(probes)
     return runtimes
 
 
@@ -27,7 +26,7 @@ class ProbedSimulator:
     """After each run, the tables of `runtimes` hold the sums over all nodes of each client."""
 
     def __init__(self, simulator: Simulator, probes: Probes) -> None:
-        self.runtimes = _load_runtimes(tuple(list_wasm_builds(simulator).items()), probes)
+        self.runtimes = _load_runtimes(tuple(select_coverage(simulator.runtimes).items()), probes)
         self._ordinary, self._probed = simulator, simulator.copy_with_runtimes(self.runtimes)
 
     def run(self, scenario: Scenario) -> RunResult:

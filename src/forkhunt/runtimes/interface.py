@@ -1,12 +1,16 @@
 """What the event kernel needs from a runtime."""
 
 import typing
-from collections.abc import Callable
-from typing import Final
+from collections.abc import Callable, Hashable, Mapping
+from typing import TYPE_CHECKING, Any, Final
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.settings import ExecutionOptions
+
+if TYPE_CHECKING:
+    from forkhunt.runtimes.debug_info.block_lines import BlockLines
+    from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 
 STEP_FAILED: Final = -1
 
@@ -33,6 +37,10 @@ class CatchUpError(ClockSkewError):
     """The daemon's description expects that, with `limits.catches_up`."""
 
 
+class SnapshotError(Exception):
+    """An instance cannot be saved in its current state, or the host has destroyed a snapshot."""
+
+
 class Instance(typing.Protocol):
     """One running client.
 
@@ -55,20 +63,64 @@ class Instance(typing.Protocol):
     def read_log(self) -> bytes:
         """Return and clear the (bounded) text that the client logged."""
 
-    def save(self) -> object:
-        """Return a snapshot, taken between steps, for `Runtime.restore`."""
-
     def stop(self) -> None:
         """Release the instance. It is not used again."""
 
 
+class Snapshots(typing.Protocol):
+    """Copies the instances of one runtime. Both methods can raise SnapshotError."""
+
+    def save(self, instance: Any) -> object:
+        """Return the state of `instance`, between two of its steps."""
+
+    def restore(self, snapshot: object) -> Instance:
+        """Return a new instance that continues exactly as the saved one would."""
+
+
+class Coverage(Hashable, typing.Protocol):
+    """Counters in the code of a build, for the search's feedback. Those of equal builds are equal."""
+
+    def create_probed_runtime(self, probes: "Probes", fuel_limit: int | None = None) -> "ProbedRuntime":
+        """Return a runtime with the same outputs, whose instances count. It can raise InputError."""
+
+    def load_block_lines(self) -> "BlockLines":
+        """Return the source lines of each counted block."""
+
+    def list_constants(self) -> list[int]:
+        """Return the distinct values that the code compares with."""
+
+
+class Interventions(typing.Protocol):
+    """Variants of a build that behave differently, for the experiments of triage."""
+
+    def create_switched_runtime(self, fuel_limit: int) -> "ProbedRuntime":
+        """Return a runtime whose switches invert comparisons, and skip stores and calls."""
+
+    def load_with_more_fuel(self, fuel_factor: int) -> "Runtime":
+        """Return a runtime whose steps get `fuel_factor` times the fuel."""
+
+    def is_out_of_fuel(self, failure_message: str) -> bool:
+        """Test whether a failure is a step that exceeded the fuel of this runtime."""
+
+
 class Runtime(typing.Protocol):
-    """One loaded build. It and its instances advance the work clock (work_clock.py)."""
+    """One loaded build. It and its instances advance the work clock (work_clock.py).
+
+    `snapshots`, `coverage` and `interventions` are None if the runtime lacks that capability.
+    """
 
     execution: ExecutionOptions
-    supports_snapshots: bool
     # Whether a TIMER record names one timeout of the protocol, so that a shadow's expires with its node's.
     has_protocol_timers: bool
+
+    @property
+    def snapshots(self) -> Snapshots | None: ...
+
+    @property
+    def coverage(self) -> Coverage | None: ...
+
+    @property
+    def interventions(self) -> Interventions | None: ...
 
     def start(self, seed: int) -> Instance:
         """Return a new instance whose randomness is a function of the 63-bit `seed`.
@@ -76,14 +128,16 @@ class Runtime(typing.Protocol):
         A client that fails while it initializes fails its first step instead of raising here.
         """
 
-    def restore(self, snapshot: object) -> Instance:
-        """Return a new instance that continues exactly as the saved one would."""
+
+def select_coverage(runtimes: Mapping[str, Runtime]) -> dict[str, Coverage]:
+    """Return the `coverage` of each of `runtimes` that has one, by client name."""
+    return {name: runtime.coverage for name, runtime in runtimes.items() if runtime.coverage is not None}
 
 
 class RuntimeWrapper:
     """Implements `Runtime` with the settings of `runtime`, and the instances of `start_instance`."""
 
-    supports_snapshots = False
+    snapshots = coverage = interventions = None
 
     def __init__(self, runtime: Runtime, start_instance: Callable[[int], Instance]) -> None:
         self.execution, self.has_protocol_timers = runtime.execution, runtime.has_protocol_timers
@@ -93,6 +147,3 @@ class RuntimeWrapper:
 
     def start(self, seed: int) -> Instance:
         return self._start_instance(seed)
-
-    def restore(self, snapshot: object) -> Instance:
-        raise NotImplementedError("a RuntimeWrapper has no snapshots")

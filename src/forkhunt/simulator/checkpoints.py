@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
+from forkhunt.runtimes.interface import SnapshotError, Snapshots
 from forkhunt.simulator.run import Run, get_crashing_nodes
 from forkhunt.simulator.state import STATE
 
@@ -25,6 +26,13 @@ def _describe_prefix(run: Run, height: int) -> object:
     # These two fields differ between runs that are otherwise equal.
     rows["address"] = rows["rule_index"] = 0
     return structs.replace(scenario, rules=()), run.genesis, run.faulty_nodes, rules, rows.tobytes()
+
+
+def _get_snapshots(run: Run, node: int) -> Snapshots:
+    client = run.client_names[run.memory.nodes["client"].item(node)]
+    if (snapshots := run.runtimes[client].snapshots) is None:
+        raise SnapshotError(f"the runtime of client {client!r} has no snapshots")
+    return snapshots
 
 
 class Checkpoint:
@@ -46,10 +54,10 @@ class Checkpoint:
             memory.events[: memory["event_top"]],
         )
         self._copies = [(part, part.copy()) for part in live_parts]
-        self._snapshots = {node: instance.save() for node, instance in run.instances.items()}
-        self._disks, self._failures = dict(run.disks), tuple(run.failures)
-        self._shadow_failures, self._crashes = tuple(run.shadow_failures), tuple(run.crashes)
-        self._wipes = tuple(run.wipes)
+        self._snapshots = {
+            node: _get_snapshots(run, node).save(instance) for node, instance in run.instances.items()
+        }
+        self._state = run.state.copy()
 
     def is_usable_for(self, run: Run) -> bool:
         """Test whether `run`, started from time 0, would reach exactly this state."""
@@ -65,11 +73,9 @@ class Checkpoint:
         run.load_rows()
         if self._progress:
             memory.rows[["skip", "end_time"]][: len(self._progress)] = self._progress
-        run.disks, run.failures = dict(self._disks), list(self._failures)
-        run.shadow_failures, run.crashes = list(self._shadow_failures), list(self._crashes)
-        run.wipes = list(self._wipes)
+        run.state = self._state.copy()
         for node, snapshot in self._snapshots.items():
             row = memory.nodes[node]
-            instance = run.instances[node] = run.runtimes[run.client_names[row["client"]]].restore(snapshot)
+            instance = run.instances[node] = _get_snapshots(run, node).restore(snapshot)
             row["context"], row["step_address"] = instance.context, instance.step_address
             row["inbox_address"] = instance.inbox_address

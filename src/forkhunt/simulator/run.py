@@ -3,9 +3,11 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from copy import copy
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+from msgspec import Struct, structs
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Adversary, Message, Protocol
@@ -81,6 +83,27 @@ class DeferredError(NamedTuple):
     error: StepError
 
 
+class RunState(Struct):
+    """What a run has accumulated outside the kernel and the instances. The items are immutable."""
+
+    disks: dict[int, CrashState] = {}
+    # (index of the next record, node)
+    wipes: list[tuple[int, int]] = []
+    failures: list[ClientFailure] = []
+    shadow_failures: list[ClientFailure] = []
+    crashes: list[NodeCrash] = []
+    # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
+    injection_targets: dict[tuple[int, bytes], int] = {}
+    # Only in a traced run.
+    last_crashes: dict[int, TracedCrash] = {}
+    # By shadow: its node.
+    shadowed_nodes: dict[int, int] = {}
+
+    def copy(self) -> "RunState":
+        """Return a state that changes independently."""
+        return RunState(*map(copy, structs.astuple(self)))
+
+
 def derive_seed(scenario_seed: int, node: int, crash_count: int) -> int:
     """Return the seed of the instance that `node` starts after `crash_count` crashes."""
     key = (node + 1) << 32 | crash_count
@@ -123,20 +146,10 @@ class Run:
         self._awaited_nodes = nodes - self.faulty_nodes or nodes.difference(scenario.byzantine)
         self._has_ext4 = scenario.crash_model == "ext4"
         self.instances: dict[int, Instance] = {}
-        self.disks: dict[int, CrashState] = {}
-        # (index of the next record, node)
-        self.wipes: list[tuple[int, int]] = []
-        self.failures: list[ClientFailure] = []
+        self.state = RunState()
         # If it is a list, an error stops only its node or shadow, and is appended here.
         self.deferred_errors: list[DeferredError] | None = None
-        self.shadow_failures: list[ClientFailure] = []
-        self.crashes: list[NodeCrash] = []
         self.adversary_calls: list[AdversaryCall] = []
-        # Only in a traced run. By (sender, message): a bit for each node to which a rule has injected it.
-        self.injection_targets: dict[tuple[int, bytes], int] = {}
-        self._shadowed_nodes: dict[int, int] = {}
-        # Only in a traced run.
-        self.last_crashes: dict[int, TracedCrash] = {}
         self._adversary: Adversary | None = None
         # It searches each record once, however many raw messages are checked against it.
         self._raw_history = MessageHistory(memory)
@@ -209,7 +222,7 @@ class Run:
                 self._inject(rule, detail, argument)
             elif isinstance(rule, Crash):
                 if kind == state.CRASH_REQUEST:
-                    self.crashes.append(NodeCrash(argument, memory["now"], not is_timed(rule)))
+                    self.state.crashes.append(NodeCrash(argument, memory["now"], not is_timed(rule)))
                 # Shadows go first, so that they have their files before their node's START.
                 for node in (*self.get_shadows(argument), argument):
                     if kind == state.CRASH_REQUEST:
@@ -232,7 +245,7 @@ class Run:
 
     def add_failure(self, node: int, message: str) -> None:
         """Record a client failure. That of a shadow names the shadowed node."""
-        failures = self.failures if node < self.memory["instance_count"] else self.shadow_failures
+        failures = self.state.failures if node < self.memory["instance_count"] else self.state.shadow_failures
         failures.append(self._create_failure(node, message))
 
     def list_error_stops(self) -> list[ClientFailure]:
@@ -241,7 +254,7 @@ class Run:
 
     def _create_failure(self, node: int, message: str) -> ClientFailure:
         client = self.client_names[self.memory.nodes["client"][node]]
-        return ClientFailure(self._shadowed_nodes.get(node, node), client, self.memory["now"], message)
+        return ClientFailure(self.state.shadowed_nodes.get(node, node), client, self.memory["now"], message)
 
     def close(self) -> None:
         """Stop every instance."""
@@ -260,7 +273,7 @@ class Run:
                 raise ValueError(f"node {node} has {len(names)} shadows; the limit is {state.MAX_SHADOWS}")
             first_shadows.append(len(clients))
             shadow_counts.append(len(names))
-            self._shadowed_nodes |= dict.fromkeys(range(len(clients), len(clients) + len(names)), node)
+            self.state.shadowed_nodes |= dict.fromkeys(range(len(clients), len(clients) + len(names)), node)
             clients += map(self.client_names.index, names)
             keeps_disk += [keeps_disk[node]] * len(names)
         nodes = self.memory.nodes[: len(clients)]
@@ -294,7 +307,7 @@ class Run:
         self.instances.pop(node).stop()
         memory.statuses[node] = state.DOWN
         if rule.disk == "wipe":
-            self.wipes.append((memory["record_count"], node))
+            self.state.wipes.append((memory["record_count"], node))
         if rule.disk == "cache":
             self._announce_exit(node, rule.down_ms)
         try:
@@ -304,7 +317,7 @@ class Run:
             return
         if memory["is_single_stepping"]:
             self._trace_crash(node, rule, disk)
-        self.disks[node] = CrashState(
+        self.state.disks[node] = CrashState(
             disk, memory["record_count"], self.get_crash_state(node).crash_count + 1
         )
 
@@ -312,14 +325,16 @@ class Run:
         # Tracing must not change the run, even if the discarded writes exceed the capacity.
         with exclude_work(), suppress(OverflowError):
             disk = self._read_disk(node, Crash(nodes=(), disk="keep"))
-        self.last_crashes[node] = TracedCrash(self.memory["now"], rule.disk, disk.files)
+        self.state.last_crashes[node] = TracedCrash(self.memory["now"], rule.disk, disk.files)
 
     def get_crash_state(self, node: int) -> CrashState:
-        return self.disks.get(node) or CrashState(EMPTY_EXT4_DISK if self._has_ext4 else EMPTY_DISK, 0, 0)
+        return self.state.disks.get(node) or CrashState(
+            EMPTY_EXT4_DISK if self._has_ext4 else EMPTY_DISK, 0, 0
+        )
 
     def _get_instance_seed(self, node: int) -> int:
         # A shadow draws the random numbers of its node.
-        seed_node = self._shadowed_nodes.get(node, node)
+        seed_node = self.state.shadowed_nodes.get(node, node)
         return derive_seed(self.scenario.seed, seed_node, self.get_crash_state(node).crash_count)
 
     def _read_disk(self, node: int, rule: Crash) -> Disk:
@@ -350,7 +365,7 @@ class Run:
             entries.broadcast_message(memory.states, node, get_address(data), len(data))
 
     def _get_free_disk_space(self) -> int:
-        return DISK_CAPACITY - sum(crash.disk.size for crash in self.disks.values())
+        return DISK_CAPACITY - sum(crash.disk.size for crash in self.state.disks.values())
 
     def _restart(self, node: int, new_client: str | None) -> None:
         row = self.memory.nodes[node]
@@ -378,9 +393,12 @@ class Run:
             if not (is_unchecked and self.protocol.has_forged_signature(self.scenario, history, data)):
                 entries.inject_message(self.memory.states, row_index, sender, get_address(data), len(data))
                 if self.memory["is_single_stepping"]:
-                    row, known = self.memory.rows[row_index], self.injection_targets.get((sender, data), 0)
+                    row, known = (
+                        self.memory.rows[row_index],
+                        self.state.injection_targets.get((sender, data), 0),
+                    )
                     low, high = (int(row[name]) & MAX_UINT64 for name in ("targets_low", "targets_high"))
-                    self.injection_targets[sender, data] = known | low | high << 64
+                    self.state.injection_targets[sender, data] = known | low | high << 64
 
     def _create_raw_message(self, rule: Corrupt | Inject, record_index: int) -> tuple[int, bytes]:
         if isinstance(rule, Inject):

@@ -227,5 +227,9 @@ class Session:
             elif data not in self._sent:
                 self._sent.add(data)
                 self.interpreter.observe_message(node, data)
-        if reason != state.IDLE or self.run.failures or memory["conflict_height"] < state.HEIGHT_CAPACITY:
+        if (
+            reason != state.IDLE
+            or self.run.state.failures
+            or memory["conflict_height"] < state.HEIGHT_CAPACITY
+        ):
             raise SessionEndedError

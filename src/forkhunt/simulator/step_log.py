@@ -33,7 +33,7 @@ class KernelStepLog:
         self.memory, self.client_names = run.memory, run.client_names
         self.honest_nodes = frozenset(range(len(run.scenario.clients))) - run.faulty_nodes
         self.fork_heights = frozenset(fork_heights)
-        self._disks = run.disks
+        self._disks = run.state.disks
 
     def read_steps(self, node: int, first_step: int = 0, end_step: int | None = None) -> list[LoggedStep]:
         """Return the steps of `node` whose indexes are from `first_step` to below `end_step`."""

@@ -97,7 +97,7 @@ def judge_run(run: Run) -> Judgement:
     if conflict_height == state.HEIGHT_CAPACITY:
         return Judgement()
     # A wipe precedes the record whose index it has, and the sort is stable.
-    events: list[tuple[int, Finalization | Wipe]] = [(index, Wipe(node)) for index, node in run.wipes]
+    events: list[tuple[int, Finalization | Wipe]] = [(index, Wipe(node)) for index, node in run.state.wipes]
     events += _list_finalizations(run, conflict_height)
     events.sort(key=itemgetter(0))
     weights = run.protocol.get_initial_weights(run.scenario)
@@ -256,7 +256,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         ending=ending,
         divergences=judgement.divergences,
         contradictions=judgement.contradictions,
-        failures=tuple(run.failures),
+        failures=tuple(run.state.failures),
         finalized_heights=heights,
         trace_digest=f"{memory['digest'] & MAX_UINT64:016x}",
         event_count=memory["event_count"],

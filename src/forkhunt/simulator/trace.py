@@ -80,7 +80,7 @@ def read_step(run: Run) -> TraceStep | None:
         forged_inputs=[
             record
             for record in inputs
-            if record[0] == abi.MESSAGE and run.injection_targets.get(record[1:], 0) >> node & 1
+            if record[0] == abi.MESSAGE and run.state.injection_targets.get(record[1:], 0) >> node & 1
         ],
         start=_read_start(run, node) if inputs[0][0] == abi.START else None,
     )
@@ -90,7 +90,7 @@ def _read_start(run: Run, node: int) -> NodeStart:
     row = run.memory.nodes[node]
     daemon = getattr(run.runtimes[run.client_names[row["client"]]], "daemon", None)
     files = run.get_crash_state(node).disk.files
-    return NodeStart(files, run.last_crashes.get(node), daemon, int(row["identity"]), run.genesis)
+    return NodeStart(files, run.state.last_crashes.get(node), daemon, int(row["identity"]), run.genesis)
 
 
 def _read_outbox(row: np.void, length_field: str = "outbox_length") -> list[AbiRecord]:

@@ -160,7 +160,7 @@ def _observe_session(
     charge_work(_OBSERVATION_WORK + session.run.memory["record_count"])
     deviations = tuple(list_symmetric_deviations(session.run, roles.target_node))
     result = session.create_result()._replace(
-        deviations=deviations, shadow_failures=tuple(session.run.shadow_failures)
+        deviations=deviations, shadow_failures=tuple(session.run.state.shadow_failures)
     )
     export = partial(_export_scenario, session, result)
     publish_observation(PublishedSession(session.run.protocol, session.run.runtimes, export, result))

@@ -18,7 +18,7 @@ def create_script_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dic
     """Return the stages, if the plug-in and the builds allow them."""
     simulator, random = unit.simulator.origin, unit.create_random("scripts")
     runtimes = simulator.runtimes.values()
-    is_supported = all(runtime.supports_snapshots and runtime.has_protocol_timers for runtime in runtimes)
+    is_supported = all(runtime.snapshots and runtime.has_protocol_timers for runtime in runtimes)
     if not is_supported or not isinstance(simulator.protocol, Scripting):
         return {}
     # An intervention can be wrong in states that triage did not try, so some units use the unchanged builds.

@@ -60,7 +60,7 @@ def list_occurrences(
     for violation in result.violations:
         symptom = ScriptSymptom(violation.client, "violation", f"{violation.rule} {violation.variant}")
         yield SymptomEvent(violation.time_ms, violation.node, violation.height, symptom)
-    failures = [*result.failures, *run.shadow_failures]
+    failures = [*result.failures, *run.state.shadow_failures]
     # Beyond the fault budget, a correct client may stop. It is a fault only if another build goes on.
     if is_within_budget or len(failures) <= len(run.get_shadows(target_node)):
         for failure in failures:

@@ -81,9 +81,6 @@ class _RecordedInstance:
     def read_log(self) -> bytes:
         return self._instance.read_log()
 
-    def save(self) -> object:
-        raise NotImplementedError("a recorded instance has no snapshots")
-
     def stop(self) -> None:
         self._instance.stop()
 

@@ -79,9 +79,6 @@ class NativeInstance:
     def read_log(self) -> bytes:
         return self._node.console.take_log()
 
-    def save(self) -> object:
-        raise NotImplementedError("native instances have no snapshots; check supports_snapshots")
-
     def stop(self) -> None:
         self._node.stop()
         self._callback = None
@@ -91,7 +88,7 @@ class NativeInstance:
 class NativeRuntime:
     """Implements `Runtime`. An instance's process dies with the thread that ran its first step."""
 
-    supports_snapshots = False
+    snapshots = coverage = interventions = None
     has_protocol_timers = False
 
     def __init__(self, build: Build, daemon: Daemon | None) -> None:
@@ -114,6 +111,3 @@ class NativeRuntime:
 
     def start(self, seed: int) -> NativeInstance:
         return NativeInstance(NativeNode(self.image, self.daemon, seed), 2 * self.execution.message_size)
-
-    def restore(self, snapshot: object) -> NativeInstance:
-        raise NotImplementedError("native instances have no snapshots; check supports_snapshots")

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from forkhunt.files.build_settings import read_settings
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
+from forkhunt.runtimes.interface import Coverage, Interventions, Snapshots
 from forkhunt.runtimes.wasm import layout
 from forkhunt.runtimes.wasm.callbacks import get_callback_address
 from forkhunt.runtimes.wasm.compiler import CompiledModule, load_module
@@ -111,9 +112,8 @@ class WasmInstance:
 
 
 class WasmRuntime:
-    """Implements `Runtime`. One thread at a time may use it."""
+    """Implements `Runtime` and `Snapshots`. One thread at a time may use it."""
 
-    supports_snapshots = True
     has_protocol_timers = True
     # The cache key of `_plan_instrumentation`.
     _variant = ""
@@ -150,6 +150,23 @@ class WasmRuntime:
         self._unused_slot_count = 0
         _runtimes.add(self)
 
+    @property
+    def snapshots(self) -> Snapshots:
+        return self
+
+    @cached_property
+    def coverage(self) -> Coverage:
+        # That module creates subclasses of this class.
+        from forkhunt.runtimes.wasm.capabilities import WasmCoverage
+
+        return WasmCoverage(self.build)
+
+    @cached_property
+    def interventions(self) -> Interventions:
+        from forkhunt.runtimes.wasm.capabilities import WasmInterventions
+
+        return WasmInterventions(self.build, self.execution.fuel)
+
     @cached_property
     def _backtrace_map(self) -> SourceMap | None:
         """None if the module cannot be mapped. A damaged file raises, since a report depends on the map."""
@@ -164,6 +181,9 @@ class WasmRuntime:
     def start(self, seed: int) -> WasmInstance:
         variant = seed % self._variant_count
         return self._create_instance(self._boots.get(variant) or self._boot_variant(variant), seed)
+
+    def save(self, instance: WasmInstance) -> object:
+        return instance.save()
 
     def restore(self, snapshot: object) -> WasmInstance:
         if not isinstance(snapshot, Snapshot) or snapshot.image is not self._image:

@@ -4,18 +4,12 @@ A correct client's work grows with its state and its inbox, so a scenario can ex
 """
 
 from collections.abc import Callable, Collection, Container, Iterator
-from functools import lru_cache
 from typing import Any, cast
 
 from msgspec import structs
 
-from forkhunt.model.build import Build
-from forkhunt.model.campaign import MAX_BUILDS
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.runtimes.interface import Instance, Runtime
-from forkhunt.runtimes.wasm.failure import OUT_OF_FUEL_LINE
-from forkhunt.runtimes.wasm.runtime import WasmRuntime
-from forkhunt.runtimes.work_clock import exclude_work
 from forkhunt.simulator.releases import get_comparable_group
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.run import derive_seed
@@ -25,32 +19,26 @@ from forkhunt.triage import tuning
 from forkhunt.triage.substitution import replace_client
 
 
-@lru_cache(maxsize=MAX_BUILDS)
-@exclude_work()
-def _load_retry_runtime(build: Build) -> WasmRuntime:
-    return WasmRuntime(build, fuel_factor=tuning.RETRY_FUEL_FACTOR)
-
-
 class _RetryRuntime:
     """`runtime`, except that the instances with `seeds` get more fuel."""
 
-    def __init__(self, runtime: WasmRuntime, seeds: Container[int]) -> None:
+    def __init__(self, runtime: Runtime, seeds: Container[int]) -> None:
         self._runtime, self._seeds = runtime, seeds
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._runtime, name)
 
     def start(self, seed: int) -> Instance:
-        runtime = _load_retry_runtime(self._runtime.build) if seed in self._seeds else self._runtime
+        runtime = self._runtime
+        if seed in self._seeds and runtime.interventions is not None:
+            runtime = runtime.interventions.load_with_more_fuel(tuning.RETRY_FUEL_FACTOR)
         return runtime.start(seed)
 
 
 def is_out_of_fuel(simulator: Simulator, failure: ClientFailure) -> bool:
     """Test whether `failure` is a step that exceeded the fuel of its build."""
-    runtime = simulator.runtimes[failure.client]
-    return isinstance(runtime, WasmRuntime) and failure.message.startswith(
-        OUT_OF_FUEL_LINE.format(fuel=runtime.execution.fuel)
-    )
+    interventions = simulator.runtimes[failure.client].interventions
+    return interventions is not None and interventions.is_out_of_fuel(failure.message)
 
 
 def _retry_with_fuel(
@@ -63,7 +51,7 @@ def _retry_with_fuel(
     crash_counts = range(sum(isinstance(rule, Crash) for rule in scenario.rules) + 1)
     seeds = {derive_seed(scenario.seed, item.node, count) for item in failures for count in crash_counts}
     runtimes = {
-        name: cast("Runtime", _RetryRuntime(cast("WasmRuntime", simulator.runtimes[name]), seeds))
+        name: cast("Runtime", _RetryRuntime(simulator.runtimes[name], seeds))
         for name in {failure.client for failure in failures}
     }
     return simulator.copy_with_runtimes(runtimes).run(scenario, on_step=on_step)
