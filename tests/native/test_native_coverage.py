@@ -5,11 +5,13 @@ from pathlib import Path
 
 import pytest
 from described_programs import CAMPAIGN, LOG_PATTERN, SCENARIO, format_crash
+from msgspec import structs
 from program_builds import PROGRAMS, build_program, compile_c, find_tool
 
 from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
+from forkhunt.observers.code_traces import TracingSimulator, collect_blocks, load_build_code
 from forkhunt.observers.native_coverage import NativeCoverage
 from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.runtimes.native.blocks import load_native_blocks
@@ -73,6 +75,29 @@ def test_lines_and_functions_are_those_that_ran(tmp_path, name):
     [file] = [file for file in code.functions if file.endswith(source.name)]
     assert (code - executed).functions[file] - {"hash_file"} == {"repair"}
     assert set(code.lines) == {file}
+
+
+@pytest.mark.parametrize("name", ["c-pie", "go-stripped"])
+def test_trace_has_the_uncommon_blocks_of_each_instance(tmp_path, name):
+    daemon = CoveredDaemon(tmp_path, build_program(*BUILDS[name]))
+    source, scenario = GO_SOURCE if name.startswith("go") else C_SOURCE, daemon.scenarios["restart"]
+    crash = scenario.rules[0]
+    scenario = structs.replace(scenario, rules=(structs.replace(crash, nodes=(0, 1)),))
+    tracer, lines = (
+        TracingSimulator(daemon.simulator, ["a", "b"]),
+        load_build_code(daemon.simulator, "a").lines,
+    )
+    result = tracer.run(scenario)
+    comments = {
+        (step.node, step.restart_count, comment)
+        for step in result.code_steps
+        for comment in list_comments(source, lines.collect_code(collect_blocks([step]).tolist()))
+    }
+    assert comments == {(0, 1, "after a restart"), (1, 1, "after a restart")}
+    assert result.trace_digest == daemon.simulator.run(scenario).trace_digest
+    assert tracer.run(scenario) == result
+    # The campaign's coverage counts neither those runs, nor the ones that found the common blocks.
+    assert list_comments(source, daemon.run("plain").executed) == ["always"]
 
 
 def test_static_library_without_debug_information_is_left_out(tmp_path):

@@ -18,6 +18,8 @@ FILE_OPERATIONS: Final = ("create", "write", "truncate", "before_sync", "sync", 
 LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT, QUERY_START_EVENT, QUERY_END_EVENT = range(6)
 # A REQUEST_EVENT is named by one of the prefixes and a template. The text of a NOTE_EVENT is a `RequestNote`.
 REQUEST_EVENT, NOTE_EVENT, REQUESTS_END_EVENT = range(16, 19)
+# The text of a CODE_EVENT has the 32-bit indexes of traced blocks (runtimes/native/breakpoints.py).
+CODE_EVENT: Final = 32
 REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX = "request.", "reply.", "error.", "check."
 # As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
 # QUERY_END_EVENT, whose round is the first height without an answer, or 0 if unknown. A second such payload
@@ -74,3 +76,16 @@ class DaemonEvent(NamedTuple):
     def is_request(self) -> bool:
         """Whether the harness sent a request, or got its reply or error."""
         return self.name.startswith((REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX))
+
+
+class CodeStep(NamedTuple):
+    """The traced `blocks` of the build `client` that a process first ran in one step, in order.
+
+    They are 32-bit indexes. If a crash cuts the step, they include the code after that point.
+    """
+
+    time_ms: int
+    node: int
+    restart_count: int
+    client: str
+    blocks: bytes

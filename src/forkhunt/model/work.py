@@ -52,6 +52,7 @@ class FeedbackSources(Record):
     dictionary: bool = True
     shadows: bool = True
     violations: bool = True
+    coverage: bool = True
 
 
 class SearchOptions(Record):

@@ -61,6 +61,7 @@ class CoverageCollector:
         """Discard what a failed task has left."""
         self._executed = {}
         self.native.select_campaign(campaign)
+        self.native.is_tracing = False
 
     @cached_property
     def _runtimes(self) -> dict[str, ProbedRuntime]:

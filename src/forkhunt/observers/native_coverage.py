@@ -8,8 +8,8 @@ import numpy as np
 
 from forkhunt.model.coverage import BuildCoverage, CodeSet, Coverage
 from forkhunt.model.scenario import Scenario
+from forkhunt.observers.code_traces import BuildCode, UnpublishedRunError, load_build_code, reject_run
 from forkhunt.runtimes.interface import StepError
-from forkhunt.runtimes.native.blocks import load_native_blocks
 from forkhunt.runtimes.native.runtime import NativeRuntime
 from forkhunt.runtimes.work_clock import refund_work_on_error
 from forkhunt.simulator.result import RunResult
@@ -23,23 +23,13 @@ _SEES_BREAKPOINTS: Final = "it runs differently with breakpoints, as a program t
 RunScenario = Callable[..., RunResult]
 
 
-class _UnverifiedRunError(Exception):
-    """Keeps a run with breakpoints from being published, where it could become a report."""
-
-    def __init__(self, result: RunResult) -> None:
-        self.trace_digest = result.trace_digest
-
-
 class _BuildTracker:
     """The breakpoints of one build, and the code of those that were hit."""
 
-    def __init__(self, runtime: NativeRuntime) -> None:
-        blocks = load_native_blocks(runtime.build)
-        self.image = runtime.image
-        self.breakpoints = runtime.image.create_breakpoints(blocks.addresses, blocks.offsets)
-        self._lines = blocks.lines
-        code = self._lines.collect_all_code()
-        self.line_count, self.function_count = code.count_lines(), code.count_functions()
+    def __init__(self, code: BuildCode) -> None:
+        self.code, self.breakpoints, self._lines = code, code.breakpoints, code.lines
+        all_code = self._lines.collect_all_code()
+        self.line_count, self.function_count = all_code.count_lines(), all_code.count_functions()
         self.clear_hits()
 
     def clear_hits(self) -> None:
@@ -54,9 +44,13 @@ class _BuildTracker:
 
 
 class NativeCoverage:
-    """A hit costs a round trip, so a breakpoint stays removed for all tasks of one campaign."""
+    """A hit costs a round trip, so a breakpoint stays removed for all tasks of one campaign.
+
+    While it `is_tracing`, results also have their `code_steps`.
+    """
 
     def __init__(self, simulator: Simulator) -> None:
+        self._simulator, self.is_tracing = simulator, False
         runtimes = simulator.runtimes.items()
         self._runtimes = {name: runtime for name, runtime in runtimes if isinstance(runtime, NativeRuntime)}
         self.has_builds = bool(self._runtimes)
@@ -84,21 +78,24 @@ class NativeCoverage:
         breakpoints. If the run with them has another digest, the scenario's builds get no more.
         """
         names = self._runtimes.keys() & set(scenario.clients) - self._unavailable_reasons.keys()
-        digest = None
+        traced = None
         if names <= self._trackers.keys():
             try:
                 return self._run_with_breakpoints(run_scenario, scenario, options, _reject_notable_run)
-            except _UnverifiedRunError as error:
-                digest = error.trace_digest
+            except UnpublishedRunError as error:
+                traced = error.result
             except StepError:
                 return run_scenario(scenario, **options)
         result = run_scenario(scenario, **options)
-        if digest is None and self._add_trackers(names):
-            digest = self._measure_digest(run_scenario, scenario, options)
+        if traced is None:
+            if not self._add_trackers(names):
+                return result
+            traced = self._run_unpublished(run_scenario, scenario, options)
+        if traced and traced.trace_digest == result.trace_digest:
+            return result._replace(code_steps=traced.code_steps)
         # A run that met a limit of the host can end at another point each time.
-        if digest not in (None, result.trace_digest) and not result.depends_on_host:
-            for name in names & self._trackers.keys():
-                self._disable(name, _SEES_BREAKPOINTS)
+        for name in () if result.depends_on_host else names & self._trackers.keys():
+            self._disable(name, _SEES_BREAKPOINTS)
         return result
 
     def _add_trackers(self, names: Collection[str]) -> bool:
@@ -108,7 +105,7 @@ class NativeCoverage:
             if self._runtimes[name].image.has_generated_code:
                 self._disable(name, _GENERATES_CODE)
                 continue
-            self._trackers[name] = _BuildTracker(self._runtimes[name])
+            self._trackers[name] = _BuildTracker(load_build_code(self._simulator, name))
             if not self._trackers[name].function_count:
                 self._disable(name, _HAS_NO_SYMBOLS)
         return any(name in self._trackers for name in new_names)
@@ -117,13 +114,15 @@ class NativeCoverage:
         self._trackers.pop(name, None)
         self._unavailable_reasons[name] = reason
 
-    def _measure_digest(self, run_scenario: RunScenario, scenario: Scenario, options: dict[str, Any]) -> str:
+    def _run_unpublished(
+        self, run_scenario: RunScenario, scenario: Scenario, options: dict[str, Any]
+    ) -> RunResult | None:
         with suppress(StepError):
             try:
-                self._run_with_breakpoints(run_scenario, scenario, options, _reject_run)
-            except _UnverifiedRunError as error:
-                return error.trace_digest
-        return ""
+                self._run_with_breakpoints(run_scenario, scenario, options, reject_run)
+            except UnpublishedRunError as error:
+                return error.result
+        return None
 
     def _run_with_breakpoints(
         self,
@@ -133,15 +132,15 @@ class NativeCoverage:
         check_run: Callable[[Run, RunResult], RunResult],
     ) -> RunResult:
         observers = (check_run, *options.get("observers", ()))
+        for tracker in self._trackers.values() if self.is_tracing else ():
+            tracker.code.prepare_tracing()
         with refund_work_on_error(), ExitStack() as stack:
             for tracker in self._trackers.values():
-                stack.enter_context(tracker.image.insert_breakpoints(tracker.breakpoints))
+                stack.enter_context(
+                    tracker.code.insert_breakpoints(is_traced=self.is_tracing, is_counted=True)
+                )
             return run_scenario(scenario, **options | {"observers": observers})
 
 
-def _reject_run(_run: Run, result: RunResult) -> RunResult:
-    raise _UnverifiedRunError(result)
-
-
 def _reject_notable_run(run: Run, result: RunResult) -> RunResult:
-    return _reject_run(run, result) if result.failures or result.divergences else result
+    return reject_run(run, result) if result.failures or result.divergences else result

@@ -1,15 +1,19 @@
 """Reads the events of described daemons from a run's records."""
 
+from collections.abc import Sequence
+
 from forkhunt.model import abi
 from forkhunt.model.events import (
     ACCEPTANCE_EVENT,
+    CODE_EVENT,
     EVENT_HEADER,
     FILE_EVENT,
     LOG_EVENT,
     REQUEST_EVENT,
+    CodeStep,
     DaemonEvent,
 )
-from forkhunt.simulator.memory import KernelMemory
+from forkhunt.simulator.memory import KernelMemory, read_payload
 from forkhunt.simulator.state import NONE, START_RULE
 
 _FIELDS = ["header", "address", "time", "node", "state_code", "height", "round_number"]
@@ -30,6 +34,19 @@ def read_daemon_events(memory: KernelMemory) -> tuple[DaemonEvent, ...]:
         is_file_operation = header >> 16 & 0xFFFF == FILE_EVENT
         events.append(DaemonEvent(time_ms, node, restart_count, is_file_operation, name, detail, *position))
     return tuple(events)
+
+
+def read_code_steps(memory: KernelMemory, client_names: Sequence[str]) -> tuple[CodeStep, ...]:
+    """Return the steps of the run in `memory` that hit traced breakpoints, in time order."""
+    records = memory.get_records()
+    records = records[(records["kind"] == abi.EVENT) & (records["header"] >> 16 & 0xFFFF == CODE_EVENT)]
+    positions = records[["time", "node", "state_code", "client"]].tolist()
+    return tuple(
+        CodeStep(
+            time_ms, node, restart_count, client_names[client], read_payload(record)[EVENT_HEADER.size :]
+        )
+        for record, (time_ms, node, restart_count, client) in zip(records, positions, strict=True)
+    )
 
 
 def read_accepting_nodes(memory: KernelMemory) -> frozenset[int]:

@@ -5,7 +5,7 @@ from types import MappingProxyType
 from typing import Literal, NamedTuple
 
 from forkhunt.model.behavior import Deviation
-from forkhunt.model.events import DaemonEvent
+from forkhunt.model.events import CodeStep, DaemonEvent
 from forkhunt.model.protocol import StalledState
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.violation import NO_HEIGHT, Violation
@@ -80,6 +80,8 @@ class RunResult(NamedTuple):
     rule_start_times: Mapping[int, int] = MappingProxyType({})
     # Only for described daemons: the nodes that accepted a transaction.
     accepting_nodes: frozenset[int] = frozenset()
+    # Only in a run with traced breakpoints (observers/code_traces.py).
+    code_steps: tuple[CodeStep, ...] = ()
     # Only observers (forkhunt.observers) set the fields below. `leaders` is by height, then by round.
     deviations: tuple[Deviation, ...] = ()
     # What only shadows voted for or decided. It had no effect on the run.

@@ -14,7 +14,12 @@ from forkhunt.model.protocol import OTHER_DECISION, StalledState
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.model.segment import RESULTS_SEPARATOR
 from forkhunt.simulator import state
-from forkhunt.simulator.daemon_events import read_accepting_nodes, read_daemon_events, read_start_times
+from forkhunt.simulator.daemon_events import (
+    read_accepting_nodes,
+    read_code_steps,
+    read_daemon_events,
+    read_start_times,
+)
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
 from forkhunt.simulator.lost_writes import find_lost_write
@@ -277,6 +282,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         stalled_state=_read_stalled_state(run, heights) if ending in ("lag", "stall") else None,
         has_pending_restart=ending == "finished" and bool((nodes["status"][is_counted] == state.DOWN).any()),
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
+        code_steps=read_code_steps(memory, run.client_names) if run.protocol.has_connections else (),
         accepting_nodes=read_accepting_nodes(memory) if run.protocol.has_connections else frozenset(),
         rule_start_times=read_start_times(memory) if run.protocol.has_connections else {},
         faulty_finalized_heights={

@@ -13,6 +13,7 @@ from elftools.elf.elffile import ELFFile
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.build import Build
+from forkhunt.model.identity import hash_keys
 from forkhunt.runtimes.analysis_cache import load_value
 from forkhunt.runtimes.debug_info.block_lines import BlockLines, create_block_lines
 from forkhunt.runtimes.debug_info.go_table import GoFunction, GoTable, find_go_table
@@ -46,14 +47,15 @@ class NativeBlocks(msgspec.Struct):
 def load_native_blocks(build: Build) -> NativeBlocks:
     """Return the blocks of the client's own code, through the cache. A build without symbols has none."""
 
+    # Builds that differ only in their settings share the entry.
+    archive = split_build(build)[0]
+
     def find_blocks() -> NativeBlocks:
         name = f"build {build.path}"
-        content = bytes(unpack_build(split_build(build)[0], name)[EXECUTABLE_PATH])
+        content = bytes(unpack_build(archive, name)[EXECUTABLE_PATH])
         return _find_blocks(content, parse_elf(content, name))
 
-    key = hashlib.sha256(
-        f"{build.digest} {compute_source_digest(Path(__file__).parent)}".encode()
-    ).hexdigest()
+    key = hash_keys(hashlib.sha256(archive).hexdigest(), compute_source_digest(Path(__file__).parent))
     return load_value(get_cache_directory("blocks") / f"{key}.analysis", NativeBlocks, find_blocks)
 
 

@@ -129,11 +129,15 @@ class NativeNode:
         offset_ns = transport.clock_offset_ns if isinstance(transport, Host) else 0
         deadline_ns = self._running.processes.run_step(monotonic_ns + offset_ns, wall_ns + offset_ns)
         self._update_timer(None if deadline_ns is None else deadline_ns - offset_ns, monotonic_ns)
-        return self._outbox.take()
+        return self._take_trace() + self._outbox.take()
+
+    def _take_trace(self) -> bytes:
+        """It precedes the other records, so that a crash at one of those does not cut it off."""
+        return b"" if self._image.breakpoints is None else self._image.breakpoints.take_trace()
 
     def get_failed_outbox(self) -> bytes:
         """Return the records of the step that raised ClientError, up to its last finalization."""
-        return self._outbox.get_finalized_prefix()
+        return self._take_trace() + self._outbox.get_finalized_prefix()
 
     def _update_timer(self, deadline_ns: int | None, monotonic_ns: int) -> None:
         timer_ms = None if deadline_ns is None else deadline_ns // MILLISECOND_NS

@@ -52,8 +52,8 @@ class ReportChecker:
         return simulator, run.result if self.is_replayable(run) else simulator.run(run.scenario)
 
     def is_replayable(self, run: PublishedRun) -> bool:
-        """Test whether `run` was complete, and had neither probes nor shadows."""
-        is_plain = run.runtimes == self._simulator.runtimes and not run.has_shadows
+        """Test whether `run` was complete, and had no probes, traced breakpoints or shadows."""
+        is_plain = run.runtimes == self._simulator.runtimes and not (run.has_shadows or run.result.code_steps)
         return is_plain and run.result.ending != "stopped"
 
     def get_detail(self, evidence: ReportEvidence) -> tuple[str, ...]:
