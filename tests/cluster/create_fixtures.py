@@ -49,7 +49,7 @@ def replay_entries(entries: list[Entry]) -> CoordinatorState:
 
 def write_every_record_type(cluster: ThreadCluster) -> None:
     worker = ScriptedWorker(cluster)
-    worker.save_finding("a")
+    revived = worker.save_finding("a")
     cluster.admin.submit_scenarios(worker.save_finding("b"), [b"another trigger"])
     worker.complete_unit(worker.take_task(tasks.ScenarioTask), "b")
     minimized = fake_engine.create_reproduction(b"another minimized form", "b", 2)
@@ -90,6 +90,8 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
     worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized_report))
     cluster.admin.submit_scenarios(campaign, [b"submitted"])
     cluster.admin.make_decision(api.DecisionRequest("blame-1", "blame", recheck.item, "see the log", "alpha"))
+    cluster.admin.retire_campaign(revived)
+    cluster.admin.revive_campaign(revived)
 
 
 def create_fixtures(output_directory: Path, temporary_directory: Path) -> None:

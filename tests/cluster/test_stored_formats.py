@@ -33,6 +33,7 @@ VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
 RERUNS = VERSION_1.with_name("version-1-reruns")
 OMITTED_HITS = VERSION_1.with_name("version-1-omitted-hits")
 CLOSURES = VERSION_1.with_name("version-1-closures")
+RETIREMENT = VERSION_1.with_name("version-1-retirement")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
@@ -61,6 +62,7 @@ def test_fixtures_have_every_record_type():
         *read_entries(RERUNS),
         *read_entries(OMITTED_HITS),
         *read_entries(CLOSURES),
+        *read_entries(RETIREMENT),
     ]
     record_types = {type(records.decode_entry(entry).record) for entry in entries}
     assert record_types == set(typing.get_args(records.LogRecord))

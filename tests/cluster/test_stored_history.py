@@ -22,6 +22,12 @@ LARGE_COUNT = 2000
 WORKER = "machine/0"
 
 
+@pytest.fixture(autouse=True)
+def keep_all_releases_active(monkeypatch):
+    """A burst of campaigns, or of revivals, leaves that many active."""
+    monkeypatch.setattr(tuning, "MAX_LATER_RELEASES", 2 * LARGE_COUNT)
+
+
 def create_spec(release: int, **options) -> api.CampaignSpec:
     digests = {"alpha": f"{release:064x}", "beta": "f" * 64}
     builds = {name: api.BuildReference(digest, "wasm") for name, digest in digests.items()}

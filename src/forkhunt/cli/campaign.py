@@ -71,6 +71,24 @@ def stop_campaign(
     _print_status(client.stop_campaign(campaign), as_json)
 
 
+@app.command("retire")
+@options.pass_client
+def retire_campaign(
+    campaign: CampaignArgument, client: ClusterClient, as_json: output.JsonOption = False
+) -> None:
+    """Stop testing a campaign's builds against new evidence. They are no longer `clean`; `blocked` stays."""
+    _print_status(client.retire_campaign(campaign), as_json)
+
+
+@app.command("revive")
+@options.pass_client
+def revive_campaign(
+    campaign: CampaignArgument, client: ClusterClient, as_json: output.JsonOption = False
+) -> None:
+    """Test a campaign's builds against the evidence that they have missed, so that they get a verdict."""
+    _print_status(client.revive_campaign(campaign), as_json)
+
+
 @app.command("list")
 @options.pass_client
 def list_campaigns(client: ClusterClient, as_json: output.JsonOption = False) -> None:

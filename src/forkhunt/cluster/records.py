@@ -134,6 +134,26 @@ class CampaignResumed(BaseRecord):
     request_id: str | None = None
 
 
+class CampaignRetired(BaseRecord):
+    """Builds whose campaigns are all retired owe no checks, and are never `clean`.
+
+    It has no effect once the campaign has more than `revival_count` revivals.
+    """
+
+    campaign: str
+    revival_count: int
+    actor: str
+    retired_at: float
+
+
+class CampaignRevived(BaseRecord):
+    """An admin has asked for the verdict again. `sequence_number` is the highest that the writer knew."""
+
+    campaign: str
+    revival_count: int
+    sequence_number: int
+
+
 class UnitIssued(BaseRecord):
     """Saved before any worker receives `task`. `elapsed_s` is how much of its duration the campaign has used.
 
@@ -386,6 +406,8 @@ LogRecord = (
     | HitsOmitted
     | ReportMinimized
     | RegressionAdded
+    | CampaignRetired
+    | CampaignRevived
 )
 
 

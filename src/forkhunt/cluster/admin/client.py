@@ -138,6 +138,14 @@ class ClusterClient:
         """Close a campaign. Issued work still runs."""
         return self._post(f"/v1/campaigns/{_quote(campaign)}/stop", None, api.CampaignStatus)
 
+    def retire_campaign(self, campaign: str) -> api.CampaignStatus:
+        """Retire the builds of a campaign. They then get no checks, and are never `clean`."""
+        return self._post(f"/v1/campaigns/{_quote(campaign)}/retire", None, api.CampaignStatus)
+
+    def revive_campaign(self, campaign: str) -> api.CampaignStatus:
+        """Let the builds of a campaign check the evidence that they have missed, and get a verdict again."""
+        return self._post(f"/v1/campaigns/{_quote(campaign)}/revive", None, api.CampaignStatus)
+
     def submit_scenarios(self, campaign: str, scenarios: Sequence[bytes]) -> api.CampaignStatus:
         """Add scenarios, in canonical encoding, to a campaign."""
         request = api.SubmitRequest(tuple(scenarios))

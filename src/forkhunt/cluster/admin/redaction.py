@@ -11,7 +11,7 @@ HIDDEN_TEXT: Final = "hidden without --details"
 _PUBLIC_CODES: Final = frozenset(
     (
         "finding", "open", "stopped", "repeated_build", "minimum", "restored", "work", "rejected", "unsaved",
-        "omitted_hits", "dropped_hits", "unconfirmed", "unexplained", "unavailable",
+        "omitted_hits", "dropped_hits", "unconfirmed", "unexplained", "unavailable", "retired",
     )
 )  # fmt: skip
 

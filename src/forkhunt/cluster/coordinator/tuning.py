@@ -55,6 +55,10 @@ PASS_INTERVAL_PER_WORKER_S: Final = 0.0001
 # Of the build sets whose verdict is not awaited, a pass serves this many with checks, and visits that many.
 MAX_SERVED_OLD_BUILD_SETS: Final = 16
 MAX_OLD_VISITS: Final = 256
+# A release retires by default once this many later ones are active. Each checks all new evidence.
+MAX_LATER_RELEASES: Final = 16
+# A pass packs no more, so that the first one on a long history delays no query.
+MAX_RETIREMENTS_PER_PASS: Final = 64
 # A task is quarantined after this many failures, so that it cannot occupy the fleet.
 MAX_ATTEMPTS: Final = 3
 # A duration advances in real time from this fraction of the peak fleet on. The rest is time between tasks.

@@ -17,7 +17,8 @@ from forkhunt.cluster.coordinator.gate.reports import (
     list_culprits,
 )
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state import reruns, retirement
+from forkhunt.cluster.coordinator.state.decision_records import SYSTEM_ACTOR
 from forkhunt.cluster.coordinator.state.state import (
     FIRED_FAULTS_KEY,
     BuildState,
@@ -56,7 +57,8 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     }
     saved_sets = [builds.saved for builds in all_builds]
     saved = saved_sets[0] if len(saved_sets) == 1 else set().union(*saved_sets)
-    closures = fixes.list_closures(state, all_builds)
+    is_retired = all_builds[0].is_retired
+    closures = [] if is_retired else fixes.list_closures(state, all_builds)
     verdict = Verdict(
         "blocked",
         campaign.id,
@@ -82,7 +84,7 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         coverage={
             client: history.summarize(campaign.statistics.scenario_count)
             for client, history in sorted(campaign.coverage.items())
-            if history.total.executed
+            if history.total.executed and not is_retired
         },
     )
     blocking = (item for item in find_reports(state, campaign) if item.is_blocking)
@@ -135,6 +137,9 @@ def _sort_reasons(reasons: Iterator[Reason]) -> Iterator[Reason]:
 
 def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> Iterator[Reason]:
     """Yield everything that forbids `clean` besides saved findings, whether it is waived or not."""
+    if state.builds[campaign.build_set].is_retired:
+        yield _describe_retirement(state, campaign)
+        return
     if campaign.close_reason is None:
         yield Reason("open", "the campaign has not finished; it advances only while it has workers")
     yield from _find_early_close(campaign)
@@ -164,6 +169,14 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
             command = f"forkhunt findings show {report.id}"
             yield Reason("report", f"{title}: {first_line}", report.id, summary, report.id, clients, command)
     yield from find_unexplained_occurrences(state, campaign)
+
+
+def _describe_retirement(state: CoordinatorState, campaign: CampaignState) -> Reason:
+    """It has no subject: a waiver would give a `clean` that no later evidence could revoke."""
+    is_automatic = retirement.get_retirement(state, state.builds[campaign.build_set]).actor == SYSTEM_ACTOR
+    cause = "later releases have followed them" if is_automatic else "an admin has retired them"
+    message = f"these builds are no longer tested against new evidence, because {cause}"
+    return Reason("retired", message, command=f"forkhunt campaign revive {campaign.id}")
 
 
 def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:

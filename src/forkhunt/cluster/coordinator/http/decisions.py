@@ -75,6 +75,8 @@ def _create_closure(state: CoordinatorState, decision: Decision, campaign: Campa
     """Return `decision` with all that the rechecks of its subject on the builds of `campaign` left open."""
     item, all_builds = decision.subject, state.get_equivalent_builds(campaign.build_set)
     _list_origins(state, item)
+    if all_builds[0].is_retired:
+        raise RequestError(409, f"the builds of {campaign.id} are retired; see `forkhunt campaign revive`")
     tested = [builds for builds in all_builds if item in builds.rechecks]
     assessments = [fixes.assess_fix(state, builds, item) for builds in tested]
     if (

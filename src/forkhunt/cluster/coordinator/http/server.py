@@ -33,7 +33,7 @@ from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
 from forkhunt.cluster.coordinator.scheduling.tracker import BuildTracker
 from forkhunt.cluster.coordinator.signatures import Signer
-from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state import reruns, retirement
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Lengths
@@ -163,6 +163,8 @@ class Coordinator:
             Route("GET", f"/v1/builds/{DIGEST_ROUTE}/status", ADMINS, self._get_build_status),
             Route("POST", "/v1/campaigns", ADMINS, self._start_campaign),
             Route("POST", "/v1/campaigns/{campaign}/stop", ADMINS, self._stop_campaign),
+            Route("POST", "/v1/campaigns/{campaign}/retire", ADMINS, self._retire_campaign),
+            Route("POST", "/v1/campaigns/{campaign}/revive", ADMINS, self._revive_campaign),
             Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
             Route("POST", "/v1/decisions", ADMINS, self._make_decision),
             Route("POST", "/v1/work/poll", WORKERS, self._serve_poll),
@@ -232,7 +234,9 @@ class Coordinator:
         return api.ReportList(views.list_reports(*arguments), list(views.list_earlier_reports(*arguments)))
 
     async def _get_coverage(self, call: Call) -> msgspec.Raw:
-        coverage = views.describe_coverage(await self._read_campaign(call), call.identity.client)
+        campaign = await self._read_campaign(call)
+        with retirement.open_builds(self.state, self.state.builds[campaign.build_set]):
+            coverage = views.describe_coverage(campaign, call.identity.client)
         # The order of a set of names differs between processes.
         return msgspec.Raw(msgspec.json.encode(coverage, order="deterministic"))
 
@@ -345,6 +349,8 @@ class Coordinator:
     async def _resume_campaign(self, campaign: CampaignState, request_id: str | None, call: Call) -> None:
         if request_id in campaign.request_ids:
             return
+        if self.state.builds[campaign.build_set].is_retired:
+            await self._save_record(retirement.create_revival(self.state, campaign), call)
         attempts = tuple(
             failure.attempt
             for builds in self.state.get_equivalent_builds(campaign.build_set)
@@ -371,6 +377,21 @@ class Coordinator:
         if "stopped" not in campaign.closes:
             elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
             await self._save_record(records.CampaignClosed(campaign.id, "stopped", elapsed_s), call)
+        return await self._read_status(campaign.id, call)
+
+    async def _retire_campaign(self, call: Call) -> api.CampaignStatus:
+        campaign = await self._read_campaign(call)
+        builds = self.state.builds[campaign.build_set]
+        for other in retirement.list_campaigns(self.state, builds):
+            if other.close_reason is None:
+                raise RequestError(409, f"{other.id} is open on these builds; see `forkhunt campaign stop`")
+        for record in retirement.create_retirements(self.state, builds, call.identity.name, time.time()):
+            await self._save_record(record, call)
+        return await self._read_status(campaign.id, call)
+
+    async def _revive_campaign(self, call: Call) -> api.CampaignStatus:
+        campaign = await self._read_campaign(call)
+        await self._save_record(retirement.create_revival(self.state, campaign), call)
         return await self._read_status(campaign.id, call)
 
     async def _submit_scenarios(self, call: Call) -> api.CampaignStatus:

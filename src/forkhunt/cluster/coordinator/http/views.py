@@ -46,11 +46,11 @@ def describe_campaign(
         any(other.get_tasks(item) for item in TRIAGE_TASK_TYPES) or other.find_confirmed_occurrences()
         for other in state.get_activity().busy.values()
     )
-    is_settled = campaign.close_reason is not None and not kinds and not has_triage
+    is_settled = campaign.close_reason is not None and not kinds and (builds.is_retired or not has_triage)
     is_settled = is_settled and not any(
         reruns.delays_settlement(state, other, origin)
         for origin in state.get_equivalent_builds(builds.id)
-        if origin.kept_batch_count and not reruns.is_blocked(state, origin)
+        if origin.kept_batch_count and not (origin.is_retired or reruns.is_blocked(state, origin))
         for other in reruns.select_builds_with_checks(state, list(state.get_activity().backlog))
     )
     failures = [builds.failures[task_id][-1].failure for task_id in builds.quarantined]
@@ -230,7 +230,7 @@ def list_earlier_reports(
 ) -> Iterator[EarlierReport]:
     """Yield the reports of other builds whose fix the verdict of `campaign` depends on."""
     builds = state.builds[campaign.build_set]
-    for item in sorted(builds.rechecks):
+    for item in () if builds.is_retired else sorted(builds.rechecks):
         report = fixes.find_tested_report(state, item)
         if (
             report
@@ -296,6 +296,9 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
         return "reproduces"
     if any(finding in other.hits for other in all_builds):
         return "unconfirmed"
+    if builds.is_retired:
+        origin = state.builds[state.findings[finding].occurrence.build_set]
+        return "pending" if origin.build_set.protocol == builds.build_set.protocol else None
     if finding not in builds.rechecks:
         return None  # It belongs to another protocol.
     if (status := fixes.assess_fix(state, builds, finding).status) == "pending":

@@ -259,7 +259,7 @@ def _find_reruns(
 ) -> Iterator[Task]:
     """Yield unleased rechecks of reports and reruns on `builds`, of which at most `limit` run at once."""
     # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
-    is_held_back = _has_finding_rechecks(builds) or _has_backlog(builds, fleet)
+    is_held_back = builds.is_retired or _has_finding_rechecks(builds) or _has_backlog(builds, fleet)
     if not is_held_back and _has_workers(state, fleet, builds):
         limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
         rechecks = (
@@ -312,6 +312,8 @@ def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) ->
 
     Its bug is the likeliest to remain. Until it is a known cause, its hits in other rechecks need analyses.
     """
+    if builds.is_retired:
+        return
     tasks = (task for task in _find_unleased(builds, RecheckTask, fleet) if _is_finding_recheck(task))
     while batch := list(islice(tasks, tuning.SORTED_RECHECK_COUNT)):
         yield from sorted(batch, key=lambda task: -state.hit_counts.get(task.item, 0))

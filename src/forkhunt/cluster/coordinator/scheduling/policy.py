@@ -5,7 +5,10 @@ pass is `ReadStarted`, a majority read, and `ReadFinished`. It ends with `Reply`
 """
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from itertools import islice
 from random import Random
 
 from forkhunt.cluster import records
@@ -15,8 +18,11 @@ from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.assignment import TaskAssigner, Waiter
 from forkhunt.cluster.coordinator.scheduling.clock import CampaignClocks
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.scheduling.retirement import list_due_retirements
 from forkhunt.cluster.coordinator.scheduling.shares import find_awaited_builds
 from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.decision_records import SYSTEM_ACTOR
+from forkhunt.cluster.coordinator.state.retirement import create_retirements
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.tasks import Assignment, ConfirmTask, ExploreTask, Failed, PollRequest, get_host
 
@@ -83,9 +89,13 @@ Action = AppendRecord | Reply | FetchWorkers | RequestPass
 
 
 class SchedulingPolicy:
-    """The actions depend only on `stream`, which its caller writes, the records and the events."""
+    """The actions depend only on `stream`, which its caller writes, the records and the events.
 
-    def __init__(self, state: CoordinatorState, stream: int):
+    `get_wall_time` only dates the retirements, for `cluster prune`.
+    """
+
+    def __init__(self, state: CoordinatorState, stream: int, get_wall_time: Callable[[], float] = float):
+        self._get_wall_time = get_wall_time
         self.fleet = Fleet()
         self.clocks = CampaignClocks(state, self.fleet)
         self._state = state
@@ -149,6 +159,7 @@ class SchedulingPolicy:
             if self._needs_remote_workers(waiters):
                 return [FetchWorkers()]
         actions: list[Action] = [*map(AppendRecord, self.clocks.advance_clocks(now))]
+        actions += map(AppendRecord, self._list_retirements())
         takes_over = self._can_take_over(now)
         fleet.is_complete = now >= self._fleet_complete_at
         if idle := [waiter for waiter in waiters if waiter.free_count > 0]:
@@ -163,6 +174,11 @@ class SchedulingPolicy:
                 )
             waiter.refused_at = min(waiter.refused_at, now)
         return actions
+
+    def _list_retirements(self) -> list[records.CampaignRetired]:
+        due = islice(list_due_retirements(self._state), tuning.MAX_RETIREMENTS_PER_PASS)
+        create_records = partial(create_retirements, self._state, actor=SYSTEM_ACTOR)
+        return [item for builds in due for item in create_records(builds, retired_at=self._get_wall_time())]
 
     def _needs_remote_workers(self, waiters: list[Waiter]) -> bool:
         """Before a finder's machine confirms its own finding, look for another among all coordinators."""

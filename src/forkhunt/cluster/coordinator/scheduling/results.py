@@ -17,7 +17,7 @@ from forkhunt.cluster.coordinator.scheduling import report_writer
 from forkhunt.cluster.coordinator.scheduling.recovery import detach_outdated_result
 from forkhunt.cluster.coordinator.scheduling.report_writer import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.scheduling.sampling import HitSampler
-from forkhunt.cluster.coordinator.state import report_records, reruns
+from forkhunt.cluster.coordinator.state import report_records, reruns, retirement
 from forkhunt.cluster.coordinator.state.corpus import create_corpus_records
 from forkhunt.cluster.coordinator.state.coverage import find_new_coverage
 from forkhunt.cluster.coordinator.state.findings import count_confirmations, is_form_needed, is_other_bug
@@ -89,9 +89,10 @@ class ResultRecorder:
                 # The task predates a restore that orphaned its payload, which later backups would omit.
                 task = msgspec.structs.replace(task, candidate=self._log.append_payload(candidate))
                 submission = msgspec.structs.replace(submission, task=task)
-        submission = detach_outdated_result(self._state, submission, is_candidate_lost=candidate is None)
-        writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket, self._sampler)
-        writer.append_records(candidate, unreported_cpu_seconds)
+        with retirement.open_builds(self._state, self._state.builds[task.build_set]):
+            submission = detach_outdated_result(self._state, submission, is_candidate_lost=candidate is None)
+            writer = _SubmissionWriter(self._log, self._state, submission, self._audit_bucket, self._sampler)
+            writer.append_records(candidate, unreported_cpu_seconds)
         await self._log.save_records()
         if isinstance(task, ConfirmTask):
             await save_confirmed_occurrences(self._log, self._state)

@@ -22,7 +22,7 @@ class Scheduler:
     """Gives `SchedulingPolicy` its events and the time, and performs its actions."""
 
     def __init__(self, log: ReplicatedLog, state: CoordinatorState, coordinators: Sequence[Peer]):
-        self._policy = policy.SchedulingPolicy(state, log.stream)
+        self._policy = policy.SchedulingPolicy(state, log.stream, time.time)
         self.fleet = self._policy.fleet
         self._coordinators = coordinators
         self._log = log

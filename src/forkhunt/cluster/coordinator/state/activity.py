@@ -35,6 +35,8 @@ def _list_new_values(table: dict[str, T], known_count: int) -> list[T]:
 class ProtocolEvidence:
     """What the build sets of one protocol have to check. The tables are by the id of a build set."""
 
+    # The build sets that are not retired.
+    active: dict[str, BuildState] = field(default_factory=dict)
     # The build sets with anything that can affect the verdict of another.
     origins: dict[str, BuildState] = field(default_factory=dict)
     # The origins with omitted hits.
@@ -126,7 +128,12 @@ class ActivityIndex:
     def _index_builds(self, builds: BuildState) -> None:
         evidence = self.get_evidence(builds)
         evidence.checked.pop(builds.id, None)
-        self.backlog.setdefault(builds.id, builds)
+        if builds.is_retired:
+            for table in (evidence.active, self.backlog, self._cursors):
+                table.pop(builds.id, None)
+        else:
+            evidence.active[builds.id] = builds
+            self.backlog.setdefault(builds.id, builds)
         has_tasks = any(tasks for kind, tasks in builds.tasks.items() if kind not in CHECK_KINDS)
         if has_tasks or builds.find_confirmed_occurrences():
             self.busy[builds.id] = builds

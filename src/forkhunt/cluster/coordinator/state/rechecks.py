@@ -42,7 +42,7 @@ def update_rechecks(state: CoordinatorState, all_builds: Iterable[BuildState], i
     for item in items:
         if first := find_first_origin(state, item):
             for builds in all_builds:
-                if builds.build_set.protocol == first.build_set.protocol:
+                if builds.packed is None and builds.build_set.protocol == first.build_set.protocol:
                     _update_recheck(state, builds, item, first)
 
 

@@ -12,7 +12,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.state import findings, rechecks, report_records, reruns
+from forkhunt.cluster.coordinator.state import findings, rechecks, report_records, reruns, retirement
 from forkhunt.cluster.coordinator.state.corpus import evict_generations
 from forkhunt.cluster.coordinator.state.coverage import apply_coverage
 from forkhunt.cluster.coordinator.state.decision_records import apply_decision
@@ -46,19 +46,25 @@ from forkhunt.model.finding import KnownReport, ReportForm
 
 def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
     """Update `state` with the record at `position`."""
+    all_builds = list(_list_changed_builds(state, record))
+    for builds in all_builds:
+        retirement.unpack_builds(state, builds)
     if not apply_legacy_record(state, position, record):
         _apply_current_record(state, position, record)
-    for builds in _list_changed_builds(state, record):
+    for builds in all_builds:
         state.mark_changed(builds)
+        retirement.pack_builds(state, builds)
 
 
 def _list_changed_builds(state: CoordinatorState, record: records.LogRecord) -> Sequence[BuildState]:
     """Return the build sets that `record` names. Code that changes any other marks that itself."""
     match record:
-        case records.CampaignStarted(build_set=build_set):
-            return state.get_equivalent_builds(build_set)
-        case records.CampaignResumed(campaign=campaign):
-            return state.get_equivalent_builds(state.campaigns[campaign].build_set)
+        case records.CampaignStarted(spec=spec):
+            return state.get_activity().by_digest_key.get(spec.build_set.get_digest_key(), ())
+        case records.CampaignResumed() | records.CampaignRetired() | records.CampaignRevived():
+            return state.get_equivalent_builds(state.campaigns[record.campaign].build_set)
+        case records.CampaignClosed() | records.CoverageExtended():
+            build_set = state.campaigns[record.campaign].build_set
         case records.DecisionMade(decision=decision):
             return state.get_activity().by_digest_key.get(decision.target or "", ())
         case records.UnitIssued(task=item) | records.TaskAdded(task=item):
@@ -95,6 +101,13 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             _update_unsettled_ids(state, builds, has_grace_period=record.reason != "stopped")
         case records.CampaignResumed():
             _resume_campaign(state, record)
+        case records.CampaignRetired():
+            retirement.apply_retirement(state, record)
+        case records.CampaignRevived():
+            retirement.apply_revival(state, record)
+            builds = state.builds[state.campaigns[record.campaign].build_set]
+            state.hints.unsettled_ids.add(builds.id)
+            _update_unsettled_ids(state, builds)
         case records.UnitIssued():
             _issue_unit(state, stream, record)
             state.hints.queue_campaign(record.task.campaign)
@@ -158,6 +171,7 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
 
 def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) -> None:
     new = CampaignState(record.id, record.spec, record.build_set, record.started_at, record.sequence_number)
+    new.start_index = len(state.campaigns)
     campaign = state.campaigns.setdefault(record.id, new)
     # The earlier of two copies can be a refused attempt that was saved late.
     campaign.sequence_number, campaign.started_at, _ = max(campaign.get_start_order(), new.get_start_order())
@@ -176,11 +190,14 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
         state.builds[builds.id] = builds
         rechecks.update_rechecks(state, [builds], state.reproductions)
+    retirement.update_retirement(state, state.builds[record.build_set])
 
 
 def _update_unsettled_ids(
     state: CoordinatorState, builds: BuildState, *, has_grace_period: bool = True
 ) -> None:
+    if builds.is_retired:
+        state.hints.unsettled_ids.discard(builds.id)
     if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
         return
     if builds.saved or not reruns.has_tasks(state, builds):
@@ -197,6 +214,8 @@ def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> No
         or reason == "stopped"
         or (reason != "failures" and not campaign.is_below_limit())
     ]
+    if campaign.close_reason is None:
+        campaign.active_until = len(state.campaigns)
     campaign.close_reason = min(reasons, default=None)
     state.campaign_index.update_campaign(campaign)
 

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple, TypeGuard, get_args
 
 from forkhunt.cluster.api import Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, RerunCursor, Series
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import HIT_KINDS, MAX_BATCH_LENGTH, BatchKind, RecheckTask, RerunTask, Task
@@ -116,6 +117,8 @@ def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildS
 
 def _find_open_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:
     """Yield the build sets with a stored scenario that `builds` owes."""
+    if builds.is_retired:
+        return
     activity, kinds = state.get_activity(), _get_owed_kinds(state, builds)
     # `kinds` never grows, so an origin stays closed until it changes.
     for origin in activity.find_open_origins(builds):
@@ -142,7 +145,7 @@ def list_regenerations(state: CoordinatorState, builds: BuildState) -> list[Rege
     """Return the omitted hits that `builds` owes. Blocked builds owe none: no rerun changes their verdict."""
     omitting = state.get_activity().get_evidence(builds).omitting_origins.values()
     origins = [origin for origin in omitting if origin is not builds]
-    if not origins or is_blocked(state, builds):
+    if not origins or builds.is_retired or is_blocked(state, builds):
         return []
     failed = list(filter(is_regeneration, builds.quarantined.values()))
     regenerations = []
@@ -220,6 +223,8 @@ def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
 
 def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
     """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
+    if builds.is_retired:
+        return {kind: len(tasks) for kind, tasks in builds.tasks.items() if tasks and kind not in CHECK_KINDS}
     origins, kinds = _find_open_origins(state, builds), _get_owed_kinds(state, builds)
     rerun_count = sum(count_open_chunks(builds, origin, kinds) for origin in origins)
     rerun_count -= sum(
@@ -237,7 +242,7 @@ def is_in_grace_period(state: CoordinatorState, builds: BuildState) -> bool:
 
     No running task is cut short, so those would keep a full share long after the period has ended.
     """
-    if builds.id not in state.hints.grace_seconds:
+    if builds.id not in state.hints.grace_seconds or builds.is_retired:
         return False
     regeneration_seconds = sum(
         item.open_count * estimate_regeneration_seconds(state, builds, item.origin)
@@ -282,7 +287,7 @@ def delays_settlement(state: CoordinatorState, builds: BuildState, origin: Build
 
     What such a rerun finds is then tested on `origin`, and can change its verdict.
     """
-    if builds is origin or builds.build_set.protocol != origin.build_set.protocol:
+    if builds is origin or builds.is_retired or builds.build_set.protocol != origin.build_set.protocol:
         return False
     tasks = chain(builds.get_tasks(RerunTask).values(), builds.get_tasks(RecheckTask).values())
     kinds = _get_owed_kinds(state, builds)
@@ -316,7 +321,11 @@ def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task
     if not index.isdecimal():
         return builds.find_task(task_id)
     origin = state.get_activity().series_origins.get(series_id, builds)
-    if origin is builds or origin.build_set.protocol != builds.build_set.protocol:
+    if (
+        origin is builds
+        or builds.packed is not None
+        or origin.build_set.protocol != builds.build_set.protocol
+    ):
         return None
     is_open = int(index) in _OpenChunks(builds, series_id, origin.series[series_id])
     return _create_task(builds, origin, series_id, int(index)) if is_open else None

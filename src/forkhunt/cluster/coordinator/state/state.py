@@ -17,6 +17,7 @@ from forkhunt.cluster.coordinator.state.hints import SchedulingHints
 from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
 from forkhunt.cluster.records import (
     BackupRestored,
+    CampaignRetired,
     CloseReason,
     DuplicateKept,
     Occurrence,
@@ -111,6 +112,19 @@ class CampaignState(Struct):
     legacy_peak_fleet: tuple[int, int] = (0, 0)
     # The work of the units that were issued up to `legacy_elapsed_s`, or beyond the duration.
     legacy_search_seconds: float = 0.0
+    retirement: CampaignRetired | None = None
+    # The highest of any `CampaignRevived`.
+    revival_count: int = 0
+    revival_sequence_number: int = 0
+    # The number of campaigns before its start, and at its last close or revival. Both depend on the order of
+    # the records, so only the default retirement reads them.
+    start_index: int = 0
+    active_until: int = 0
+
+    @property
+    def is_retired(self) -> bool:
+        """Whether no revival has revoked its `retirement`. Verdicts use `BuildState.is_retired`."""
+        return self.retirement is not None and self.retirement.revival_count >= self.revival_count
 
     def get_start_order(self) -> tuple[int, float, str]:
         """Return a key that sorts campaigns oldest first. Only earlier releases need the wall clock."""
@@ -232,6 +246,10 @@ class BuildState(Struct):
     retried_attempts: set[str] = set()
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
+    # Whether all campaigns on its digests are retired.
+    is_retired: bool = False
+    # The bulky fields of a retired set and its campaigns, which are then empty (retirement.py).
+    packed: bytes | None = None
 
     def count_hits(self, kind: BatchKind) -> int:
         """Return the number of scenarios in the series of `kind`."""
