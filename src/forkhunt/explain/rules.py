@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 from typing import Final
 
 from forkhunt.explain.daemons import format_variants
+from forkhunt.explain.node_rules import format_node_rule
 from forkhunt.model import scenario as model
 from forkhunt.model.description import Description
 from forkhunt.model.events import get_trigger
@@ -126,6 +127,8 @@ def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
             effect = f"let timer {rule.timer} of {format_nodes(rule.nodes)} expire"
         case model.Skew():
             effect = f"move the clock of {format_nodes(rule.nodes)} by {rule.offset_ms:+} ms"
+        case model.Edit() | model.Observe() | model.Suspend():
+            effect = format_node_rule(rule)
         case model.Submit():
             effect = f"hand node {rule.node} {formatter.format_transaction(transaction)}"
         case model.Corrupt():

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from forkhunt.files.build_settings import apply_settings, read_settings
 from forkhunt.files.documents import open_document
+from forkhunt.files.edit_validation import validate_edits
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.build import RUNTIMES_BY_MAGIC_NUMBER, Build, RuntimeName, compute_file_digest
@@ -16,6 +17,8 @@ from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
 from forkhunt.model.description import validate_variables
 from forkhunt.model.documents import FieldError, match_case
 from forkhunt.model.errors import InputError
+from forkhunt.model.message_edits import create_codec
+from forkhunt.model.node_rules import EDIT_EVENT, RESUME_EVENT, SUSPEND_EVENT
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.request_validation import validate_request
 from forkhunt.model.requests import Request, get_request
@@ -72,7 +75,7 @@ def load_scenario(
     """Return the TOML or JSON scenario at `path`.
 
     With `client_names`, it is about to run: it can name only those, and the plug-in must encode it.
-    `get_builds` is called only for an event, a request, or a message above the default `message_size`.
+    `get_builds` is called only for an event, request or edit, or a message above the default `message_size`.
     """
     with open_document(path, MAX_SCENARIO_SIZE) as document:
         name = next((value for key, value in document.items() if key.lower() == "protocol"), None)
@@ -84,6 +87,7 @@ def load_scenario(
             validate_clients(scenario, client_names)
             validate_encoding(scenario, protocol)
             validate_injection_sizes(scenario, get_builds)
+            validate_edits(scenario, protocol, get_builds)
             scenario = _resolve_requests(_resolve_event_names(scenario, get_builds), get_builds)
         return scenario
 
@@ -137,6 +141,7 @@ def _resolve_event_names(scenario: Scenario, get_builds: Callable[[], Mapping[st
         return scenario
     descriptions = filter(None, (read_settings(build).daemon for build in get_builds().values()))
     names = sorted({name for description in descriptions for name in description.list_event_names()})
+    names += [EDIT_EVENT, SUSPEND_EVENT, RESUME_EVENT]
     rules = list(scenario.rules)
     for index, rule in enumerate(rules):
         if rule.at.event is not None:
@@ -174,6 +179,8 @@ def _validate_templates(campaign: Campaign, protocol: Protocol) -> None:
         scenario = create_scenario(protocol, (name,))
         genesis = msgspec.json.decode(protocol.encode_genesis(scenario), type=StartPayload)
         validate_variables(build.daemon, genesis.nodes[0], ("daemon",))
+        if build.daemon.messages is not None:
+            create_codec(protocol, build.daemon.messages)
 
 
 def _validate_distinct_digests(builds: Mapping[str, Build]) -> None:

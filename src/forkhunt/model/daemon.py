@@ -10,6 +10,7 @@ from msgspec import Struct
 from forkhunt.model.description import LogPatterns, Query, TransactionRequest, Variables
 from forkhunt.model.events import EventTrigger
 from forkhunt.model.limits import Limits
+from forkhunt.model.messages import MessageHook
 from forkhunt.model.requests import Command, RequestTemplate, Variable
 from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.scenario import MAX_HEIGHTS
@@ -58,6 +59,10 @@ class Launch(NamedTuple):
     # With None, the defaults apply, and to exceed any limit is the client's failure, as in the client ABI.
     limits: Limits | None = None
     failing_calls: tuple[str, ...] = ()
+    # Its `signing` has this node's values.
+    messages: MessageHook | None = None
+    # The daemon's milliseconds in one of a rule.
+    time_scale: int = 1
 
     @property
     def has_gap_errors(self) -> bool:

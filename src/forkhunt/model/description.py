@@ -11,6 +11,7 @@ from msgspec import Meta
 from forkhunt.model.documents import FieldError, KeyPath
 from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX, REQUEST_PREFIX
 from forkhunt.model.limits import Limits
+from forkhunt.model.messages import MessageHook, validate_message_hook
 from forkhunt.model.request_validation import (
     validate_identifiers,
     validate_request_templates,
@@ -125,6 +126,7 @@ class Description(Record):
     submit: TransactionRequest | None = None
     requests: Annotated[dict[str, RequestTemplate], Meta(max_length=256)] = {}
     variables: Annotated[dict[str, Variable], Meta(max_length=256)] = {}
+    messages: MessageHook | None = None
     # Whether the daemon also runs as a cluster of one node.
     single_node: bool = False
     # Whether correct nodes can halt for good in a state that faults have left, as without their quorum.
@@ -204,6 +206,8 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
         yield from (((key, index), text, lists) for index, text in enumerate(getattr(description, key)))
     for key, table in ("environment", description.environment), ("files", description.files):
         yield from (((key, name), text, lists) for name, value in table.items() for text in (name, value))
+    for name, text in description.messages.signing.items() if description.messages else ():
+        yield ("messages", "signing", name), text, lists
     for index, command in enumerate(description.setup):
         yield from ((("setup", index), text, lists) for text in command)
     for index, process in enumerate(description.processes):
@@ -230,6 +234,8 @@ def validate_description(description: Description, path: KeyPath) -> None:
     for key, text, _ in _list_templates(description):
         validate_template(text, (*path, *key))
     validate_request_templates(description.requests, description.variables, path)
+    if description.messages is not None:
+        validate_message_hook(description.messages, (*path, "messages"))
     for field in "files", "directories", "disks":
         for name in getattr(description, field):
             if not posixpath.isabs(name) or posixpath.normpath(name) != name:

@@ -13,6 +13,7 @@ from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.liveness import has_wrong_clocks
+from forkhunt.model.messages import Fields, MessageCodec
 from forkhunt.model.scenario import Match, Network, Nodes, Rule, Scenario
 from forkhunt.model.violation import NodeReplay, StepLog, Violation
 
@@ -289,6 +290,21 @@ class Schedules:
         return scenario
 
 
+class MessageEditing:
+    """What the `edit` rules of described daemons need (docs/daemon-messages.md)."""
+
+    # By the `encoding` of a description. Each takes its `schema`, and raises ValueError for an invalid one.
+    message_codecs: Mapping[str, Callable[[str], MessageCodec]] = {}
+    # The keys of a description's `signing` table, if `sign_message` is defined.
+    signing_keys: tuple[str, ...] = ()
+
+    def sign_message(
+        self, channel: str, original: Fields, edited: Fields, signing: Mapping[str, str]
+    ) -> Fields:
+        """Return a copy of `edited` in which the sender's own signatures fit again. It has no other key."""
+        return edited
+
+
 class Shrinking:
     """What the minimizer needs in order to change payloads."""
 
@@ -330,5 +346,7 @@ class Formatting(Wire):
         return Formatter(cast("Protocol", self), scenario)  # Loading has added the other roles.
 
 
-class Protocol(Workload[Any, Any], Forgeries[Any], SafetyRules, Schedules, Shrinking, Formatting):
+class Protocol(
+    Workload[Any, Any], Forgeries[Any], SafetyRules, Schedules, MessageEditing, Shrinking, Formatting
+):
     """All roles, with their defaults. A loaded plug-in has the default of whatever it lacks."""

@@ -28,8 +28,10 @@ _HEX_PATTERN: Final = "^([0-9a-fA-F]{2})*$"
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Milliseconds = Annotated[int, Meta(ge=0, le=86_400_000)]
 Nodes = tuple[int, ...]
+Name = Annotated[str, Meta(max_length=2048)]
 CrashModel = Literal["ext4", "weak"]
 DiskFault = Literal["lose", "tear", "keep", "cache", "wipe"]
+EditOperation = Literal["keep", "drop", "clear", "set", "add", "flip", "resize", "borrow"]
 POWER_LOSSES: Final[tuple[DiskFault, ...]] = ("lose", "tear", "keep")
 
 
@@ -163,6 +165,45 @@ class Submit(BaseRule, kw_only=True):
     transaction: Any
 
 
+class NodeRule(BaseRule, kw_only=True):
+    """Acts inside the process of each described daemon in `nodes`, and ends if that crashes."""
+
+    nodes: Nodes
+    duration_ms: Milliseconds = 3000
+
+
+class Edit(NodeRule, kw_only=True):
+    """Changes each message of `channel` with the field `path` that a Byzantine node sends to `receivers`.
+
+    With a `copy_count`, the message stays as it is, and that many changed copies follow it.
+    """
+
+    receivers: Nodes | None = None
+    channel: Name
+    path: Name = ""
+    operation: EditOperation = "keep"
+    value: Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)] = 0
+    copy_count: Annotated[int, Meta(ge=0, le=4096)] = 0
+
+
+class Suspend(NodeRule, kw_only=True):
+    """Suspends one thread before the system call `call`, or else before an `instruction` of `function`.
+
+    It first lets threads pass `pass_count` times. `instruction` is an index, modulo the function's length.
+    """
+
+    function: Name | None = None
+    instruction: Count = 0
+    call: Name | None = None
+    pass_count: Annotated[int, Meta(ge=0, le=10_000)] = 0
+
+
+class Observe(NodeRule, kw_only=True):
+    """Adds an event for each field of the messages that the nodes send, or each function that they run."""
+
+    subject: Literal["messages", "functions"]
+
+
 class InjectionRule(BaseRule, kw_only=True):
     """Sends messages of its own to `receivers` (None: all). Network rules do not apply to them."""
 
@@ -197,7 +238,7 @@ class Forge(InjectionRule, kw_only=True):
 
 Rule = (
     Drop | Hold | Delay | Reorder | Duplicate | Partition | Crash | Pause | Skew | Submit | Corrupt | Forge
-    | Reset | Inject | Isolate | Expire
+    | Reset | Inject | Isolate | Expire | Edit | Suspend | Observe
 )  # fmt: skip
 
 

@@ -12,14 +12,17 @@ from forkhunt.model.scenario import (
     POWER_LOSSES,
     SCENARIO_VERSION,
     Crash,
+    Edit,
     Inject,
     InjectionRule,
     NetworkRule,
+    NodeRule,
     Nodes,
     Reset,
     Rule,
     Scenario,
     Submit,
+    Suspend,
     get_action,
     needs_message,
 )
@@ -71,6 +74,8 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
     _validate_nodes(rule.at.senders, instance_count, (*path, "at", "senders"))
     if isinstance(rule, Reset) and not protocol.has_connections:
         raise FieldError((*path, "action"), f"protocol {protocol.name!r} has no connections to reset")
+    if isinstance(rule, NodeRule):
+        _validate_node_rule(rule, instance_count, protocol, path)
     match_types = [*protocol.message_types, *(() if needs_message(rule) else OUTPUT_TYPES)]
     if get_trigger(rule.at) is not None:
         _validate_trigger(rule, protocol, (*path, "at"))
@@ -88,6 +93,17 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
             (*path, "at", "type"),
             f"a {get_action(rule)} rule cannot match {rule.at.type!r}; expected {', '.join(match_types)}",
         )
+
+
+def _validate_node_rule(rule: NodeRule, instance_count: int, protocol: Protocol, path: KeyPath) -> None:
+    if not protocol.has_connections:
+        raise FieldError(
+            (*path, "action"), f"the rule needs a described daemon, not protocol {protocol.name!r}"
+        )
+    if isinstance(rule, Edit):
+        _validate_nodes(rule.receivers, instance_count, (*path, "receivers"))
+    if isinstance(rule, Suspend) and (rule.function is None) == (rule.call is None):
+        raise FieldError(path, "set exactly one of function and call")
 
 
 def _validate_trigger(rule: Rule, protocol: Protocol, path: KeyPath) -> None:

@@ -10,6 +10,7 @@ from msgspec import structs
 from forkhunt.model import scenario as model
 from forkhunt.model.errors import InputError
 from forkhunt.model.events import get_trigger
+from forkhunt.model.node_rules import encode_rule_input, list_byzantine_instances
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
 from forkhunt.model.scenario_encoding import encode_transactions
@@ -66,6 +67,9 @@ def _get_effect(rule: Rule, transaction: bytes) -> _Effect:
     match rule:
         case model.Submit():
             return _Effect(state.SUBMIT, (rule.node,), 0, len(transaction), get_address(transaction))
+        case model.NodeRule():
+            address = get_address(transaction)
+            return _Effect(state.SUBMIT, rule.nodes, rule.duration_ms, len(transaction), address)
         case model.NetworkRule():
             delay_ms = getattr(rule, "delay_ms", 0)
             return _Effect(_NETWORK_ACTIONS[type(rule)], rule.receivers, rule.duration_ms, delay_ms)
@@ -122,6 +126,14 @@ def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
     instance_count = len(scenario.clients) + len(scenario.twins)
     rows: list[tuple[int, ...]] = []
     for index, rule in enumerate(scenario.rules):
+        if isinstance(rule, model.Edit):
+            # The search and the minimizer can make a node honest, which must then send what its build sends.
+            nodes = tuple(node for node in list_byzantine_instances(scenario) if node in rule.nodes)
+            if not nodes:
+                continue
+            rule = structs.replace(rule, nodes=nodes)
+        if isinstance(rule, model.Edit | model.Observe | model.Suspend):
+            transactions[index] = encode_rule_input(protocol.name, rule)
         transaction = transactions.get(index, b"")
         # The plug-in encodes a transaction as empty if only its adversary carries it.
         if transaction or index not in transactions:

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct, structs
 
 from forkhunt.model.errors import InputError
+from forkhunt.model.node_rules import list_edited_instances
 from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, DiskFault, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
@@ -423,7 +424,10 @@ class Run:
         try:
             if reason == state.OVERSIZED_FILES and self.protocol.has_connections:
                 raise StepError(f"{OVERSIZED_FILES_MESSAGE}, which is {DISK_CAPACITY} bytes")
-            self.add_failure(node, _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure())
+            message = _FAILURE_MESSAGES.get(reason) or self.instances[node].get_failure()
+            # A daemon need not survive that it has sent something else than it meant to.
+            if node not in list_edited_instances(self.scenario):
+                self.add_failure(node, message)
         except StepError as error:
             if self.deferred_errors is None:
                 raise

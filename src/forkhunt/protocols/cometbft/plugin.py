@@ -1,12 +1,15 @@
-"""The plug-in's entry point. It adds keys and the proposer order to clients/recipes/cometbft.toml."""
+"""The plug-in's entry point. It adds keys, signatures and proposers to clients/recipes/cometbft.toml."""
 
 import base64
 import hashlib
+from collections.abc import Mapping
 from functools import cache
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from forkhunt.model.messages import Fields
 from forkhunt.model.scenario import Scenario
+from forkhunt.protocols.cometbft.signing import sign_message
 from forkhunt.protocols.daemon.plugin import DescribedBftProtocol
 
 
@@ -25,6 +28,7 @@ class CometBft(DescribedBftProtocol):
     name = "cometbft"
     # The routine that logs a vote also adds it to the state that is gossiped, and does that afterwards.
     monitor_options = DescribedBftProtocol.monitor_options._replace(has_late_logs=False)
+    signing_keys = ("chain_id", "private_key")
 
     def create_variables(self, index: int) -> dict[str, str]:
         address, public_key, private_key = _create_key(f"validator {index}")
@@ -36,6 +40,11 @@ class CometBft(DescribedBftProtocol):
             "node_id": node_id,
             "node_key": node_key,
         }
+
+    def sign_message(
+        self, channel: str, original: Fields, edited: Fields, signing: Mapping[str, str]
+    ) -> Fields:
+        return sign_message(original, edited, signing)
 
     def list_proposers(self, scenario: Scenario, height: int, round_count: int) -> list[int]:
         """Follow `ValidatorSet.IncrementProposerPriority`. Each height and each round is one increment."""

@@ -5,8 +5,10 @@ from typing import Final
 from forkhunt.model import segment
 from forkhunt.model.events import FINAL_QUERY_INPUT
 from forkhunt.model.formatter import Formatter
+from forkhunt.model.node_rules import decode_rule_input
 from forkhunt.model.request_records import FINISH_REQUESTS_INPUT, ReadBack, decode_request_input
 from forkhunt.model.requests import Request
+from forkhunt.model.scenario import get_action
 
 _SHOWN_LENGTH: Final = 64
 _INPUT_NAMES: Final = {
@@ -42,6 +44,8 @@ class DaemonFormatter(Formatter):
         return _FLAG_NAMES.get(flags, "data" if len(data) > segment.DATA_OFFSET else "ACK")
 
     def format_transaction(self, data: bytes) -> str:
+        if item := decode_rule_input(data):
+            return f"the start of a rule: {get_action(item.rule)}"
         match decode_request_input(data):
             case Request(name, variables, delay_ms):
                 settings = ", ".join(f"{key} = {value!r}" for key, value in variables.items())

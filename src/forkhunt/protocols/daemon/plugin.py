@@ -30,6 +30,7 @@ from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, ch
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 from forkhunt.protocols.daemon.leaders import find_second_leader
+from forkhunt.protocols.daemon.protobuf import ProtobufCodec
 from forkhunt.protocols.daemon.simplification import simplify_requests
 
 # Few keys, so that transactions overwrite each other and their order matters.
@@ -89,6 +90,7 @@ class DescribedProtocol(Protocol):
     }
     monitor_options = MonitorOptions()
     has_file_system = True
+    message_codecs = {"protobuf": ProtobufCodec}
     genesis_type = DaemonGenesis
     transaction_type = str | Request
 

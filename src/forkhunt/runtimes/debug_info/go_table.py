@@ -44,6 +44,11 @@ class GoTable:
         """Return the first program counter of a function. After the last one, return the end of the code."""
         return int(self.text + self.read_word(self.functions + 8 * index))
 
+    def read_name(self, index: int) -> str:
+        """Return the full name of a function."""
+        address = self.functions + self.read_word(self.functions + 8 * index + 4)
+        return self.read_string(self.names + self.read_word(address + 4))
+
     def read_short_name(self, offset: int) -> str:
         if offset not in self._short_names:
             self._short_names[offset] = shorten_go_name(self.read_string(self.names + offset))

@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any, Final
 
 import msgspec
-import numpy as np
 from elftools.elf.elffile import ELFFile
 
 from forkhunt.files.build_settings import split_build
@@ -21,15 +20,11 @@ from forkhunt.runtimes.debug_info.source_map import Function, create_source_map,
 from forkhunt.runtimes.debug_info.symbols import Frames, find_library_files
 from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.runtimes.native.breakpoints import INT3
-from forkhunt.runtimes.native.elf import Elf, parse_elf
+from forkhunt.runtimes.native.elf import Elf, load_address_space, parse_elf
 from forkhunt.runtimes.source_digest import compute_source_digest
 
 # pyelftools takes seconds for each MiB. A build with more has only the names of its functions.
 MAX_DWARF_SIZE: Final = 16 << 20
-# Go's tables are searched in a copy of the address space up to here.
-_MAX_DATA_ADDRESS: Final = 1 << 30
-_RELOCATION: Final = np.dtype([("address", "<u8"), ("info", "<u8"), ("addend", "<u8")])
-_R_X86_64_RELATIVE: Final = 8
 # The compiler's checks for stack growth and bounds call these. Such blocks are not the program's code.
 _CHECK_PREFIXES: Final = ("morestack", "panicBounds", "panicIndex", "panicSlice")
 
@@ -83,7 +78,9 @@ def _find_blocks(content: bytes, elf: Elf) -> NativeBlocks:
 
 def _read_debug_info(file: Any, content: bytes, elf: Elf) -> tuple[list[Function], Rows, set[int]]:
     """Return the functions by address, the inlining chains, and the functions that failed checks call."""
-    if file.get_section_by_name(".go.buildinfo") and (table := find_go_table(_load_data(file, content, elf))):
+    if file.get_section_by_name(".go.buildinfo") and (
+        table := find_go_table(load_address_space(content, elf))
+    ):
         return _read_go_functions(table)
     symbols = (
         symbol
@@ -112,21 +109,6 @@ def _read_dwarf(file: Any) -> Rows:
     return list(
         read_dwarf_lines({name: section.data() for name, section in sections.items()}, address_size=8)
     )
-
-
-def _load_data(file: Any, content: bytes, elf: Elf) -> bytearray:
-    """Return the address space of the executable at base 0, with its relative relocations applied."""
-    segments = [
-        segment for segment in elf.segments if segment.address + segment.file_size <= _MAX_DATA_ADDRESS
-    ]
-    memory = bytearray(max(segment.address + segment.file_size for segment in segments))
-    for address, offset, size, _, _ in segments:
-        memory[address : address + size] = content[offset : offset + size]
-    for section in file.iter_sections("SHT_RELA"):
-        relocations = np.frombuffer(section.data(), _RELOCATION)
-        for address, _, addend in relocations[relocations["info"] == _R_X86_64_RELATIVE].tolist():
-            memory[address : address + 8] = addend.to_bytes(8, "little")
-    return memory
 
 
 def _read_go_functions(table: GoTable) -> tuple[list[Function], Rows, set[int]]:

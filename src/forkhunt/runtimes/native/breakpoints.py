@@ -27,6 +27,11 @@ _TRACE_HEADER: Final = EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0)
 _RECORD_HIT_COUNT: Final = (abi.PAYLOAD_CAPACITY - EVENT_HEADER.size) // 4
 
 
+def is_at_breakpoint(sandbox: Sandbox) -> bool:
+    """Test whether an `int3` has stopped the process. It is the byte before the instruction pointer."""
+    return _unpack_signal_info(sandbox.frame, SIGNAL_INFO_OFFSET) == _TRAP_INFO
+
+
 class Breakpoints:
     """`addresses` are those of the executable's file, and `offsets` locate them in `memory`, its image.
 
@@ -72,7 +77,7 @@ class Breakpoints:
         """If a breakpoint stopped the process, whose executable is at `base`, remove it and return True."""
         address = sandbox.registers[RIP] - 1
         index = self._indexes.get(address - base)
-        if index is None or _unpack_signal_info(sandbox.frame, SIGNAL_INFO_OFFSET) != _TRAP_INFO:
+        if index is None or not is_at_breakpoint(sandbox):
             return False
         original_byte = int(self._original_bytes[index])
         is_traced = self.is_traced[index]

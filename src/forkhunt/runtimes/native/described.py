@@ -49,10 +49,10 @@ class DescribedDaemon(Daemon):
     transport = "host"
     logs_reports = True
 
-    def __init__(self, description: Description) -> None:
+    def __init__(self, description: Description, time_scale: int = 1) -> None:
         if unknown := sorted(set(description.failing_calls) - CALL_NUMBERS.keys()):
             raise InputError(f"daemon.failing_calls: {unknown[0]!r} is not a system call of Linux on x86-64")
-        self.description = description
+        self.description, self._time_scale = description, time_scale
         self.log_patterns = log = description.log
         self._finalized = None if log.finalized is None else re.compile(log.finalized.encode())
         votes = (
@@ -80,6 +80,9 @@ class DescribedDaemon(Daemon):
         def expand(text: str) -> str:
             return Template(text).substitute(variables)
 
+        if (messages := description.messages) is not None:
+            signing = {name: expand(text) for name, text in messages.signing.items()}
+            messages = msgspec.structs.replace(messages, signing=signing)
         return Launch(
             arguments=list(map(expand, description.arguments)),
             files={expand(path): expand(text).encode() for path, text in description.files.items()},
@@ -95,6 +98,8 @@ class DescribedDaemon(Daemon):
             sync_us=decoded.sync_us,
             limits=description.limits,
             failing_calls=description.failing_calls,
+            messages=messages,
+            time_scale=self._time_scale,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),
             processes=tuple(

@@ -4,6 +4,7 @@ import io
 import re
 from typing import Final, NamedTuple
 
+import numpy as np
 from elftools.common.exceptions import ELFError
 from elftools.elf.constants import SH_FLAGS
 from elftools.elf.dynamic import DynamicSection
@@ -14,6 +15,10 @@ from forkhunt.model.errors import InputError
 ELF_MAGIC: Final = b"\x7fELF"
 # ELFCLASS64 at offset 4, ET_EXEC or ET_DYN at offset 16, and EM_X86_64 at offset 18.
 _LOADABLE_HEADER: Final = re.compile(ELF_MAGIC + rb"\x02.{11}[\x02\x03]\x00\x3e\x00", re.DOTALL)
+# Go's tables are searched in a copy of the address space up to here.
+_MAX_DATA_ADDRESS: Final = 1 << 30
+_RELOCATION: Final = np.dtype([("address", "<u8"), ("info", "<u8"), ("addend", "<u8")])
+_R_X86_64_RELATIVE: Final = 8
 
 
 class Segment(NamedTuple):
@@ -71,6 +76,21 @@ def parse_elf(content: bytes, name: str) -> Elf:
     if any(segment.offset + segment.file_size > len(content) for segment in elf.segments):
         raise InputError(f"{name} is truncated at {len(content)} bytes")
     return elf
+
+
+def load_address_space(content: bytes, elf: Elf) -> bytearray:
+    """Return the address space of the executable at base 0, with its relative relocations applied."""
+    segments = [
+        segment for segment in elf.segments if segment.address + segment.file_size <= _MAX_DATA_ADDRESS
+    ]
+    memory = bytearray(max(segment.address + segment.file_size for segment in segments))
+    for address, offset, size, _, _ in segments:
+        memory[address : address + size] = content[offset : offset + size]
+    for section in ELFFile(io.BytesIO(content)).iter_sections("SHT_RELA"):
+        relocations = np.frombuffer(section.data(), _RELOCATION)
+        for address, _, addend in relocations[relocations["info"] == _R_X86_64_RELATIVE].tolist():
+            memory[address : address + 8] = addend.to_bytes(8, "little")
+    return memory
 
 
 def _read_tables(file: ELFFile) -> Elf:

@@ -22,6 +22,7 @@ from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
+from forkhunt.runtimes.native.node_rules import NodeRules
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.requests import RequestSender
@@ -88,6 +89,7 @@ class Host:
         sender = RequestSender(launch.rpc.variables, processes, self._find_local_listener)
         self._rpc = RpcClient(launch, self._index, outbox, console, scheduler, sender)
         self._workload = Workload(launch, self._seed, sender, scheduler, outbox, console)
+        self._rules = NodeRules(launch, processes.daemon, outbox, console)
 
     def _create_id(self) -> int:
         self._endpoint_count += 1
@@ -217,7 +219,7 @@ class Host:
         if sender is None and message == FINAL_QUERY_INPUT:
             self._rpc.start_final_query()
         elif sender is None:
-            if not self._workload.take_input(message):
+            if not (self._rules.take_input(message) or self._workload.take_input(message)):
                 self._rpc.submit_transaction(message)
         elif len(message) >= DATA_OFFSET and has_valid_checksum(message):
             self._handle_segment(sender, message)

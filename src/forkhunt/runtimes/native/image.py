@@ -7,6 +7,7 @@ import os
 import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import cached_property
 from typing import Final, NamedTuple
 
 from forkhunt.model.errors import InputError
@@ -15,6 +16,7 @@ from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.runtimes.native.breakpoints import Breakpoints
 from forkhunt.runtimes.native.elf import Elf, is_loadable, parse_elf
 from forkhunt.runtimes.native.errors import SandboxError
+from forkhunt.runtimes.native.functions import FunctionTable
 from forkhunt.runtimes.native.processor import replace_instructions
 from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
 
@@ -84,6 +86,11 @@ class ExecutableImage:
             for path, (offset, size, elf) in entries.items()
         }
         self.get_program(EXECUTABLE_PATH)
+
+    @cached_property
+    def function_table(self) -> FunctionTable:
+        """The functions of the build's executable."""
+        return FunctionTable(self.files[EXECUTABLE_PATH].content, self.get_program(EXECUTABLE_PATH)[1])
 
     def create_breakpoints(self, addresses: Sequence[int], offsets: Sequence[int]) -> Breakpoints:
         """`offsets` locate the `addresses` in the executable's file."""

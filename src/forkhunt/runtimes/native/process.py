@@ -6,7 +6,7 @@ import os
 import signal
 import struct
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import cache
+from functools import cache, partial
 from random import Random
 from typing import Final, NamedTuple
 
@@ -23,6 +23,7 @@ from forkhunt.runtimes.native.errors import (
     SystemCallError,
     UnsupportedError,
 )
+from forkhunt.runtimes.native.hooks import Hooks
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.linux.clocks import Clocks
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
@@ -30,14 +31,14 @@ from forkhunt.runtimes.native.linux.file_system import FileSystem
 from forkhunt.runtimes.native.linux.files import Device, OpenFile
 from forkhunt.runtimes.native.linux.inotify import Inotify
 from forkhunt.runtimes.native.linux.locks import Locks
-from forkhunt.runtimes.native.linux.memory import Memory
+from forkhunt.runtimes.native.linux.memory import READ_WRITE, Memory
 from forkhunt.runtimes.native.linux.netlink import NetlinkSockets
 from forkhunt.runtimes.native.linux.paths import Paths
 from forkhunt.runtimes.native.linux.polling import Polling
 from forkhunt.runtimes.native.linux.process_control import ProcessControl
 from forkhunt.runtimes.native.linux.program import load_program
 from forkhunt.runtimes.native.linux.signals import Signals
-from forkhunt.runtimes.native.linux.sockets import SocketNetwork, Sockets
+from forkhunt.runtimes.native.linux.sockets import Socket, SocketNetwork, Sockets
 from forkhunt.runtimes.native.linux.streams import PipeEnd, Sink
 from forkhunt.runtimes.native.linux.system import CONSTANT_RESULTS, System
 from forkhunt.runtimes.native.linux.threads import YIELD_NS, Threads
@@ -92,6 +93,8 @@ _START_WORK: Final = 5_000
 _SPIN_CALL_COUNT: Final = 2_000
 # For so long after the end of its step, the timers of other threads can still release a spinning thread.
 _MAX_SPIN_NS: Final = 8 * SECOND_NS
+# After so many calls in one step, other threads may be waiting for a suspended one, which then resumes.
+_SUSPENSION_CALL_COUNT: Final = 50_000
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
@@ -148,7 +151,8 @@ class Machine(NamedTuple):
 class Process:
     """Everything that it does is a function of `machine`, `seed`, and what the caller feeds it.
 
-    `call_count` has the calls since `start_step`.
+    `call_count` has the calls since `start_step`. `call_hooks` has the handlers that precede a system call,
+    by its number, as those of `Hooks` run before an instruction. Each of `resumptions` ends a suspension.
     """
 
     def __init__(self, machine: Machine, seed: int) -> None:
@@ -198,6 +202,9 @@ class Process:
         self._spin_loops: list[SpinLoop] = []
         # Where the build's executable is loaded, unless this process runs another of its programs.
         self._executable_base: int | None = None
+        self._hooks: Hooks | None = None
+        self.call_hooks: dict[int, list[Callable[[], bool]]] = {}
+        self.resumptions: list[Callable[[], None]] = []
         if revision >= Revision.SPIN_LOOPS:
             sandbox.on_poll_timeout = self._spin_detector.request_probe
 
@@ -214,6 +221,24 @@ class Process:
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
         self._executable_base = base if command[0] == EXECUTABLE_PATH else None
+
+    def get_hooks(self) -> Hooks:
+        """Return the hooks in the build's executable, which the process must have started."""
+        if self._hooks is None:
+            self._hooks = Hooks(self._sandbox, self._image.function_table, self._executable_base or 0)
+        return self._hooks
+
+    def allocate_memory(self, size: int) -> int:
+        """Map `size` writable bytes that the program does not know of, and return their address."""
+        address = self._memory.find_free_range(size)
+        self._memory.map_range(address, address + size, READ_WRITE)
+        self._sandbox.flush_host_calls()
+        return address
+
+    def find_peer_host(self, descriptor: int) -> str:
+        """Return the address to which the socket `descriptor` is connected, or "" for any other number."""
+        socket = self._descriptors.entries.get(descriptor)
+        return socket.remote_address.host if isinstance(socket, Socket) and socket.remote_address else ""
 
     def start_step(self) -> None:
         """Start to count the calls of a new step."""
@@ -271,9 +296,16 @@ class Process:
         for loop in [loop for loop in self._spin_loops if self._spin_detector.is_released(loop)]:
             self._spin_loops.remove(loop)
             self.scheduler.runnable.append(loop.thread)
+        if self._spin_loops and not self.scheduler.runnable:
+            self._resume_threads()
         if (thread := self.scheduler.pick_thread(horizon_ns + _MAX_SPIN_NS)) is None:
             raise ClientError(BUSY_LOOP_MESSAGE)
         return thread
+
+    def _resume_threads(self) -> None:
+        """End each suspension early, since a thread that waits for it without blocking is no busy loop."""
+        for resume_thread in list(self.resumptions):
+            resume_thread()
 
     def close_descriptors(self) -> None:
         """Close the files and connections, as the end of a process does."""
@@ -291,7 +323,7 @@ class Process:
         """Run the current thread until it blocks, exits or is preempted."""
         sandbox, scheduler = self._sandbox, self.scheduler
         words, frame, runnable = sandbox.words, sandbox.frame, scheduler.runnable
-        mappings, refusals = self._memory.mappings, self.refusals
+        mappings, refusals, call_hooks = self._memory.mappings, self.refusals, self.call_hooks
         time_slice = scheduler.draw_time_slice() if runnable else MAX_TIME_SLICE
         while True:
             if thread.pending_signals:
@@ -317,6 +349,9 @@ class Process:
 
             if frame[SIGNAL_INFO_OFFSET] == _SIGSYS:
                 r8, r9, r10, rdi, rsi, rdx, number = _unpack_call(frame, REGISTERS_OFFSET)
+                if call_hooks and any(handler() for handler in list(call_hooks.get(number, ()))):
+                    sandbox.registers[RIP] -= _SYSCALL_SIZE
+                    return
                 try:
                     result = self._handlers.get(number, _deny_call)(rdi, rsi, rdx, r10, r8, r9)
                 except SystemCallError as error:
@@ -333,6 +368,9 @@ class Process:
                     continue
             elif is_spinning:
                 return
+            elif self._hooks is not None and self._hooks.is_at_hook():
+                if self._hooks.run_handlers(partial(self._signals.deliver_fault, thread)):
+                    return
             elif self._handle_trap(thread):
                 unused_count = 0
 
@@ -347,6 +385,8 @@ class Process:
         sandbox, breakpoints, base = self._sandbox, self._image.breakpoints, self._executable_base
         while True:
             if sandbox.frame[SIGNAL_INFO_OFFSET] != INTERRUPT_SIGNAL:
+                if self._hooks is not None and self._hooks.is_at_hook():
+                    return False
                 if breakpoints is None or base is None or not breakpoints.handle_trap(sandbox, base):
                     return False
                 sandbox.resume()
@@ -372,6 +412,8 @@ class Process:
         """Keep a thread that never blocks from stopping the other threads or the run."""
         if (call_count := int(self.call_count / self._sandbox.limit_factor)) > STEP_CALL_LIMIT:
             raise StepLimitError(BUSY_LOOP_MESSAGE)
+        if self.call_count > _SUSPENSION_CALL_COUNT:
+            self._resume_threads()
         self.scheduler.advance_time(max(0, call_count - _POLLING_CALL_COUNT) * _POLLING_NS)
         self._next_check_count = self.call_count + _CHECK_INTERVAL
         self._sandbox.check_cpu_time()

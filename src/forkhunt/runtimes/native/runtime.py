@@ -97,7 +97,7 @@ class NativeRuntime:
         content, settings = split_build(build)
         self.execution = settings.execution
         if settings.daemon is not None:
-            daemon = DescribedDaemon(settings.daemon)
+            daemon = DescribedDaemon(settings.daemon, self.execution.time_scale)
         if daemon is None:
             raise InputError(
                 f"build {build.path} is native, but the protocol has no daemon interface; "

@@ -25,7 +25,7 @@ MAX_CYCLE_LENGTH: Final = 2048
 # Earlier probes are shorter in proportion, which bounds their share of a long computation.
 _FIRST_PROBE_S: Final = 0.005
 _FULL_PROBE_S: Final = 1.0
-_TRAP_FLAG: Final = 0x100
+TRAP_FLAG: Final = 0x100
 # Processors differ in whether a trap within a string instruction sets it.
 _RESUME_FLAG: Final = 0x10000
 _WORD_SIZE: Final = 8
@@ -63,7 +63,8 @@ def _get_register_indexes() -> dict[int, int]:
     return {getattr(Register, name.upper()): index for index, name in enumerate(stub.REGISTER_NAMES[:16])}
 
 
-def _is_traceable(instruction: "Instruction") -> bool:
+def is_traceable(instruction: "Instruction") -> bool:
+    """Test whether a single step of `instruction` ends after it, and does not reveal the trap flag."""
     from iced_x86 import FlowControl, Mnemonic, OpKind
 
     if instruction.flow_control in (FlowControl.INTERRUPT, FlowControl.EXCEPTION):
@@ -75,6 +76,14 @@ def _is_traceable(instruction: "Instruction") -> bool:
         *(Mnemonic.SYSCALL, Mnemonic.SYSENTER, Mnemonic.WRFSBASE, Mnemonic.WRGSBASE),
         *(Mnemonic.PUSHF, Mnemonic.PUSHFQ, Mnemonic.POPF, Mnemonic.POPFQ, Mnemonic.IRETQ),
     )
+
+
+def step_instruction(sandbox: Sandbox) -> None:
+    """Run a process whose trap flag is set until its instruction has ended or faulted."""
+    sandbox.resume()
+    # An interrupt that was sent earlier can arrive before the instruction.
+    while sandbox.frame[stub.SIGNAL_INFO_OFFSET] == stub.INTERRUPT_SIGNAL:
+        sandbox.resume()
 
 
 class SpinDetector:
@@ -102,17 +111,17 @@ class SpinDetector:
         """
         sandbox, registers = self._sandbox, self._sandbox.registers
         # An interrupt can arrive late, after the next call.
-        if sandbox.words[stub.CLOCK_NS] != self._clock_ns or registers[stub.FLAGS] & _TRAP_FLAG:
+        if sandbox.words[stub.CLOCK_NS] != self._clock_ns or registers[stub.FLAGS] & TRAP_FLAG:
             return None
         elapsed_s = min(sandbox.read_client_cpu_time() - self._start_s, _FULL_PROBE_S)
         share = 1 if registers[stub.RIP] in self._known_addresses else elapsed_s / _FULL_PROBE_S
-        registers[stub.FLAGS] |= _TRAP_FLAG
+        registers[stub.FLAGS] |= TRAP_FLAG
         try:
             return self._stop_in_cycle(int(share * MAX_CYCLE_LENGTH))
         except _NotTraceableError:
             return None
         finally:
-            registers[stub.FLAGS] &= ~_TRAP_FLAG
+            registers[stub.FLAGS] &= ~TRAP_FLAG
             self._next_probe_s = sandbox.read_client_cpu_time() + elapsed_s
 
     def is_released(self, loop: SpinLoop) -> bool:
@@ -139,10 +148,7 @@ class SpinDetector:
 
     def _step(self) -> None:
         frame = self._sandbox.frame
-        self._sandbox.resume()
-        # An interrupt that was sent earlier can arrive before the instruction.
-        while frame[stub.SIGNAL_INFO_OFFSET] == stub.INTERRUPT_SIGNAL:
-            self._sandbox.resume()
+        step_instruction(self._sandbox)
         if frame[stub.SIGNAL_INFO_OFFSET] != signal.SIGTRAP:
             raise _NotTraceableError
         frame[stub.SIGNAL_INFO_OFFSET] = stub.INTERRUPT_SIGNAL
@@ -176,7 +182,7 @@ class SpinDetector:
         from iced_x86 import Decoder, InstructionInfoFactory, MemorySizeExt, OpAccess, Register
 
         instruction = Decoder(64, self._sandbox.read_code(), ip=address & _ADDRESS_MASK).decode()
-        if address < stub.CLIENT_START or not _is_traceable(instruction):
+        if address < stub.CLIENT_START or not is_traceable(instruction):
             raise _NotTraceableError
         values = {register: registers[index] for register, index in _get_register_indexes().items()}
         values[Register.NONE] = 0
