@@ -56,12 +56,14 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Blame follows evidence, and a majority names nobody](decisions/blame-by-evidence.md) |
 | 2027-01-10 | [Checking acknowledged writes](decisions/lost-writes.md) |
 | 2027-01-10 | [Coverage of native builds, by breakpoints](decisions/breakpoints.md) |
+| 2027-01-10 | [Graceful stops, membership and logins for described daemons](decisions/operator-actions.md) |
 | 2027-01-10 | [One description for all releases of a daemon](decisions/one-description-for-all-releases.md) |
 | 2027-01-10 | [One revision for what a daemon observes](decisions/behavior-revisions.md) |
 | 2027-01-10 | [One test of a fix, which needs strong evidence](decisions/test-of-a-fix.md) |
 | 2027-01-10 | [Prysm and Lodestar as a bundled target](decisions/ethereum-target.md) |
 | 2027-01-10 | [Requests as scenario rules](decisions/request-rules.md) |
 | 2027-01-10 | [Scheduling costs what the active work costs](decisions/active-work.md) |
+| 2027-01-10 | [Sets of builds retire](decisions/retirement.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
 | 2027-01-10 | [What remains of the wrong answers known at 7df98ba](decisions/state-of-the-known-bugs.md) |
 | 2027-01-10 | [Where a campaign's time goes on a real fleet](decisions/where-the-time-goes.md) |

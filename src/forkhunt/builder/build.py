@@ -1,6 +1,7 @@
 """Builds the bundled clients of one protocol into a campaign directory."""
 
 import hashlib
+import json
 import re
 import shutil
 import tempfile
@@ -18,6 +19,7 @@ from forkhunt.builder.recipes import (
     ClientRecipe,
     Recipe,
     describe_sources,
+    list_supported_upgrades,
     load_recipe,
     resolve_protocol_name,
     select_clients,
@@ -246,7 +248,10 @@ def _format_campaign(
         # A campaign needs two builds with different settings, but the nodes of one release can fork too.
         if client.version and len(builds) == 1:
             lines += _format_build(name + COPY_SUFFIX, table, f'environment.COPY = "1"\n{client.daemon}')
-    return "\n".join(lines) + "\n" + _raise_node_counts(recipe.campaign, len(builds))
+    campaign = _raise_node_counts(recipe.campaign, len(builds))
+    if recipe.release is not None and (upgrades := list_supported_upgrades(builds.keys() & recipe.clients)):
+        campaign = campaign.replace("\n[search]\n", f"\n[search]\nupgrades = {json.dumps(upgrades)}\n")
+    return "\n".join(lines) + "\n" + campaign
 
 
 def _raise_node_counts(campaign: str, build_count: int) -> str:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable
+from itertools import pairwise
 from pathlib import Path
 from typing import Final
 
@@ -145,6 +146,16 @@ def _match_version(release: str) -> re.Match[str]:
 
 def _parse_version(release: str) -> tuple[int, ...]:
     return tuple(map(int, _match_version(release)["numbers"].split(".")))
+
+
+def list_supported_upgrades(versions: Iterable[str]) -> list[tuple[str, str]]:
+    """Return each of `versions` with the next, unless it skips a minor release, as few daemons allow."""
+    ordered = sorted((_parse_version(version), version) for version in versions)
+    return [
+        (old_name, new_name)
+        for (old, old_name), (new, new_name) in pairwise(ordered)
+        if old < new <= (old[0], old[1] + 1, new[2])
+    ]
 
 
 def _create_release_client(release: ReleaseRecipe, version: str) -> ClientRecipe:

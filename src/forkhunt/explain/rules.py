@@ -118,7 +118,13 @@ def _format_rule(formatter: Formatter, rule: Rule, transaction: bytes) -> str:
             effects = [f"file {torn.file} keeps {torn.length} unsynced bytes" for torn in rule.torn_writes]
             effects.append("other " * bool(effects) + _DISK_EFFECTS[rule.disk])
             effect = f"crash {format_nodes(rule.nodes)} for {rule.down_ms} ms ({'; '.join(effects)})"
+            if rule.grace_ms:
+                effect = f"send SIGTERM, and {rule.grace_ms} ms later {effect}"
             effect += f" and restart as {rule.client}" * (rule.client is not None)
+        case model.Join():
+            effect = f"add {format_nodes(rule.nodes)} to the cluster"
+        case model.Leave():
+            effect = f"remove {format_nodes(rule.nodes)} from the cluster"
         case model.Pause():
             effect = f"pause {format_nodes(rule.nodes)} for {rule.duration_ms} ms"
         case model.Isolate():

@@ -17,12 +17,13 @@ from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
 from forkhunt.model.description import validate_variables
 from forkhunt.model.documents import FieldError, match_case
 from forkhunt.model.errors import InputError
+from forkhunt.model.membership import validate_member_changes
 from forkhunt.model.message_edits import create_codec
 from forkhunt.model.node_rules import EDIT_EVENT, RESUME_EVENT, SUSPEND_EVENT
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.request_validation import validate_request
 from forkhunt.model.requests import Request, get_request
-from forkhunt.model.scenario import Inject, Scenario
+from forkhunt.model.scenario import Inject, Join, Leave, Scenario
 from forkhunt.model.scenario_codec import convert_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
 from forkhunt.model.scenario_factory import create_scenario
@@ -88,6 +89,7 @@ def load_scenario(
             validate_encoding(scenario, protocol)
             validate_injection_sizes(scenario, get_builds)
             validate_edits(scenario, protocol, get_builds)
+            _validate_membership(scenario, get_builds)
             scenario = _resolve_requests(_resolve_event_names(scenario, get_builds), get_builds)
         return scenario
 
@@ -150,6 +152,15 @@ def _resolve_event_names(scenario: Scenario, get_builds: Callable[[], Mapping[st
                 raise FieldError(("rules", index, "at", "event"), message)
             rules[index] = structs.replace(rule, at=structs.replace(rule.at, event=event))
     return structs.replace(scenario, rules=tuple(rules))
+
+
+def _validate_membership(scenario: Scenario, get_builds: Callable[[], Mapping[str, Build]]) -> None:
+    """Raise `FieldError` for a `join` or `leave` rule that cannot take effect."""
+    validate_member_changes(scenario)
+    for index, rule in enumerate(scenario.rules):
+        for name, build in get_builds().items() if isinstance(rule, Join | Leave) else ():
+            if not ((description := read_settings(build).daemon) and description.membership):
+                raise FieldError(("rules", index, "action"), f"build {name!r} has no table daemon.membership")
 
 
 def _resolve_requests(scenario: Scenario, get_builds: Callable[[], Mapping[str, Build]]) -> Scenario:

@@ -9,6 +9,7 @@ from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.event_faults import ROUND_MS, EventFaultGenerator, take_minority
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
+from forkhunt.fuzzer.operations import add_member_changes, add_rolling_restart, make_graceful
 from forkhunt.model.groups import shuffle_nodes
 from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
 from forkhunt.protocols.daemon.rounds import plan_rounds
@@ -95,11 +96,22 @@ class DaemonGenerator:
             return plan_rounds(random, protocol, scenario)
         if self._has_workload:
             scenario = requests.add_workload(scenario)
-        if has_upgrade:
-            scenario = generator.add_upgrade(scenario, random.choice(generator.options.upgrades), height)
+        scenario = self._add_operations(scenario, height, has_upgrade=has_upgrade)
         if self._has_workload and random.random() < tuning.EVEN_PROBABILITY:
             return scenario
         return add_rules(scenario, [self._generate_outage(scenario, height + 1)])
+
+    def _add_operations(self, scenario: Scenario, height: int, *, has_upgrade: bool) -> Scenario:
+        """Add what an operator does from `height` on: often nothing, unless there is an upgrade to test."""
+        random, generator = self._random, self._generator
+        upgrade = random.choice(generator.options.upgrades) if has_upgrade else None
+        if random.random() < (tuning.EVEN_PROBABILITY if upgrade else tuning.RARE_PROBABILITY):
+            scenario = add_rolling_restart(generator, scenario, height, upgrade)
+        elif upgrade:
+            scenario = generator.add_upgrade(scenario, upgrade, height)
+        if generator.has_membership and random.random() < tuning.OCCASIONAL_PROBABILITY:
+            scenario = add_member_changes(random, scenario, height)
+        return scenario
 
     def _start_single_node(self) -> Scenario:
         """A single node is its own quorum, so no other node's disk can make up for a late sync."""
@@ -116,5 +128,6 @@ class DaemonGenerator:
         nodes = take_minority(self._protocol, scenario, shuffle_nodes(random, range(len(scenario.clients))))
         duration_ms = random.randint(2 * ROUND_MS, 5 * ROUND_MS)
         if random.random() < tuning.EVEN_PROBABILITY:
-            return Crash(at=Match(height), nodes=nodes, down_ms=duration_ms)
+            crash = Crash(at=Match(height), nodes=nodes, down_ms=duration_ms)
+            return make_graceful(random, crash) if random.random() < tuning.OCCASIONAL_PROBABILITY else crash
         return Partition(at=Match(height), nodes=nodes, duration_ms=duration_ms)

@@ -15,7 +15,9 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.faults import generate_disk_fault
+from forkhunt.fuzzer.operations import make_graceful
 from forkhunt.fuzzer.request_generator import RequestGenerator
 from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, REQUEST_PREFIX, DaemonEvent
 from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
@@ -168,6 +170,8 @@ class EventFaultGenerator:
         random = self._random
         nodes, down_ms = (event.node,), random.choice((1, 1, 30, ROUND_MS, 3 * ROUND_MS))
         crashes = [self._create_crash(create_match(self._events, event), nodes, down_ms)]
+        if random.random() < tuning.OCCASIONAL_PROBABILITY:
+            crashes[0] = make_graceful(random, crashes[0])
         while random.random() < 1 / 3:
             skip = random.randrange(random.choice((8, 40, 150)))
             at = Match(path="*", restarts=event.restart_count + len(crashes), skip=skip)

@@ -36,6 +36,8 @@ class Generator:
         self.random, self.protocol, self.names, self.options = random, protocol, names, options
         self._releases = releases
         self.requests = RequestGenerator(random, descriptions)
+        has_tables = bool(descriptions) and all(description.membership for description in descriptions)
+        self.has_membership = has_tables and protocol.has_member_changes
 
     def choose_node_count(self) -> int:
         """Draw from the campaign's distribution, with room for every build."""

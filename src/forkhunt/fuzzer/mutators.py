@@ -93,7 +93,8 @@ class Mutator:
 
     def _change_field(self, scenario: Scenario, rule: Rule) -> Rule:
         random, faults = self._random, self._generator.create_fault_generator(scenario)
-        name = random.choice([name for name in rule.__struct_fields__ if name != "torn_writes"])
+        fixed_names = ("torn_writes",) if getattr(rule, "grace_ms", 0) else ("torn_writes", "grace_ms")
+        name = random.choice([name for name in rule.__struct_fields__ if name not in fixed_names])
         value: Any = getattr(rule, name)
         if name == "at" and value.height is not None:
             field, limit = random.choice((("round", 2), ("skip", 4), ("height", scenario.heights)))
@@ -104,6 +105,8 @@ class Mutator:
             value = self._change_nodes(scenario, value or faults.generate_group())
         elif name in ("duration_ms", "delay_ms", "down_ms"):
             value = random.choice((value // 2, min(2 * value, 10_000), faults.generate_duration()))
+        elif name == "grace_ms":
+            value = random.choice((0, value // 2, 2 * value))
         elif name == "disk":
             value = random.choice(
                 POWER_LOSSES if getattr(rule, "torn_writes", ()) else (*POWER_LOSSES, "cache")

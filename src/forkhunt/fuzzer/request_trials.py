@@ -107,7 +107,9 @@ class _RequestTrials:
             }
             scenario = self._create_scenario(client, trial)
             failed = list(self._list_untested(description))[: _MAX_REPEATED_COUNT * bool(trial)]
-            order = self._random.sample(list(requests), len(requests))
+            # A `before` can fail if its template has been sent already, so one trial omits those.
+            names = [name for name in requests if description.requests[name].weight or trial != 1]
+            order = self._random.sample(names, len(names))
             sequence = [
                 (node, structs.replace(requests[name], delay_ms=(2 * index + (name != first)) * gap_ms))
                 for index, first in enumerate(order)

@@ -32,6 +32,8 @@ SMALL_NODE_COUNT_WEIGHTS: Final = {4: 3, 5: 3, 6: 1, 7: 2}
 
 # Low, because the features saturate early, and mutants then find no more bugs than new scenarios.
 MUTATION_PROBABILITY: Final = 0.1
+# A rolling restart of more nodes would take most of a unit.
+MAX_ROLLING_NODE_COUNT: Final = 7
 # Beyond this many rules, a mutant loses some instead of gaining more.
 MUTANT_RULE_LIMIT: Final = 150
 # Enough scenarios to try most of a plug-in's schedules, for a fraction of a work unit.

@@ -7,11 +7,11 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from forkhunt.model.description import LogPatterns, Query, TransactionRequest, Variables
+from forkhunt.model.description import LogPatterns, NodeVariables, Query, TransactionRequest, Variables
 from forkhunt.model.events import EventTrigger
 from forkhunt.model.limits import Limits
 from forkhunt.model.messages import MessageHook
-from forkhunt.model.requests import Command, RequestTemplate, Variable
+from forkhunt.model.requests import Command, Login, RequestTemplate, Variable
 from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.scenario import MAX_HEIGHTS
 
@@ -31,6 +31,8 @@ class RpcPlan(NamedTuple):
     variables: Variables = MappingProxyType({})
     requests: Mapping[str, RequestTemplate] = MappingProxyType({})
     request_variables: Mapping[str, Variable] = MappingProxyType({})
+    headers: Mapping[str, str] = MappingProxyType({})
+    logins: Mapping[str, Login] = MappingProxyType({})
 
 
 class Launch(NamedTuple):
@@ -63,6 +65,9 @@ class Launch(NamedTuple):
     messages: MessageHook | None = None
     # The daemon's milliseconds in one of a rule.
     time_scale: int = 1
+    # Only for a described daemon.
+    node_variables: NodeVariables | None = None
+    is_joining: bool = False
 
     @property
     def has_gap_errors(self) -> bool:

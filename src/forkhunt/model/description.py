@@ -2,23 +2,31 @@
 
 import posixpath
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from string import Template
-from typing import Annotated, Final, Literal
+from typing import Annotated, Final, Literal, NamedTuple
 
 from msgspec import Meta
 
 from forkhunt.model.documents import FieldError, KeyPath
 from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX, REQUEST_PREFIX
 from forkhunt.model.limits import Limits
+from forkhunt.model.member_requests import (
+    CHANGE_NAMES,
+    Membership,
+    validate_membership,
+    validate_membership_variables,
+)
 from forkhunt.model.messages import MessageHook, validate_message_hook
 from forkhunt.model.request_validation import (
+    validate_header_names,
     validate_identifiers,
+    validate_names,
     validate_request_templates,
     validate_request_variables,
     validate_transport,
 )
-from forkhunt.model.requests import Command, DaemonRequest, Interval, RequestTemplate, Variable
+from forkhunt.model.requests import Command, DaemonRequest, Interval, Login, RequestTemplate, Variable
 from forkhunt.model.scenario import EPOCH_MS, MAX_HEIGHTS, Record
 from forkhunt.model.segment import VOTE_TYPES
 from forkhunt.model.templates import list_variable_names, validate_pattern, validate_template
@@ -34,12 +42,13 @@ _POSITION_GROUPS: Final = {"height", "round"}
 class NodeList(Record):
     """A variable that joins one `item` for each of `nodes`. Validators are the nodes with stake.
 
+    Members are the initial ones, or for a node that joins, those that the cluster has then.
     With a `limit`, the list starts after the node itself, wraps around, and has at most that many items.
     """
 
     item: str
     separator: str = ","
-    nodes: Literal["all", "others", "validators"] = "all"
+    nodes: Literal["all", "others", "validators", "members"] = "all"
     limit: Annotated[int, Meta(ge=1)] | None = None
 
 
@@ -122,11 +131,16 @@ class Description(Record):
     # Unsupported system calls that return an error, because the daemon can do without them.
     failing_calls: tuple[str, ...] = ()
     log: LogPatterns = LogPatterns()
+    # Of every HTTP request that has no header of the same name.
+    headers: dict[str, str] = {}
+    # By the variable that holds the credential.
+    logins: Annotated[dict[str, Login], Meta(max_length=16)] = {}
     query: Query | None = None
     submit: TransactionRequest | None = None
     requests: Annotated[dict[str, RequestTemplate], Meta(max_length=256)] = {}
     variables: Annotated[dict[str, Variable], Meta(max_length=256)] = {}
     messages: MessageHook | None = None
+    membership: Membership | None = None
     # Whether the daemon also runs as a cluster of one node.
     single_node: bool = False
     # Whether correct nodes can halt for good in a state that faults have left, as without their quorum.
@@ -135,10 +149,8 @@ class Description(Record):
     def list_event_names(self) -> list[str]:
         """Return the events at which a rule can start: those of the log, and of each request."""
         prefixes = REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX
-        return [
-            *self.log.get_event_patterns(),
-            *(prefix + name for name in self.requests for prefix in prefixes),
-        ]
+        names = *self.requests, *(CHANGE_NAMES if self.membership else ())
+        return [*self.log.get_event_patterns(), *(prefix + name for name in names for prefix in prefixes)]
 
     def get_variant(self, index: int) -> dict[str, str]:
         """Return the variables of variant `index`, modulo the number of `variants`."""
@@ -171,7 +183,9 @@ def _complete_variables(description: Description, node: Variables, index: int) -
     return variables
 
 
-def create_variables(description: Description, nodes: Sequence[Variables], index: int) -> dict[str, str]:
+def create_variables(
+    description: Description, nodes: Sequence[Variables], index: int, non_members: Collection[int] = ()
+) -> dict[str, str]:
     """Return the variables of node `index`, with its lists. An unknown name in an item raises KeyError."""
     nodes = [_complete_variables(description, node, node_index) for node_index, node in enumerate(nodes)]
     variables = {"node_count": str(len(nodes)), **nodes[index]}
@@ -182,19 +196,47 @@ def create_variables(description: Description, nodes: Sequence[Variables], index
             for node in (*nodes[start:], *nodes[:start])
             if (node_list.nodes != "others" or node is not nodes[index])
             and (node_list.nodes != "validators" or node["stake"] != "0")
+            and (node_list.nodes != "members" or all(node is not nodes[other] for other in non_members))
         ][: node_list.limit]
         variables[name] = node_list.separator.join(map(Template(node_list.item).substitute, members))
     return variables
 
 
+class NodeVariables(NamedTuple):
+    """What decides the template variables of each node in one run. `joining` nodes are no initial members."""
+
+    description: Description
+    nodes: Sequence[Variables]
+    variant: int
+    joining: Collection[int]
+
+    def create(self, index: int, members: Collection[int] | None = None) -> dict[str, str]:
+        """Return those of node `index`. `members` default to the initial ones and that node."""
+        description, membership, indexes = (
+            self.description,
+            self.description.membership,
+            range(len(self.nodes)),
+        )
+        non_members = {*self.joining} - {index} if members is None else {*indexes}.difference(members)
+        variables = create_variables(description, self.nodes, index, non_members)
+        if membership is not None:
+            variables |= (
+                membership.joining_variables if index in self.joining else membership.initial_variables
+            )
+        return variables | description.get_variant(self.variant)
+
+
 def _list_requests(description: Description) -> dict[str, DaemonRequest]:
     query = description.query
     requests = {"query": query, "query.results": query and query.results, "submit": description.submit}
-    return {key: request for key, request in requests.items() if request is not None}
+    logins = ((f"logins.{name}", login) for name, login in description.logins.items())
+    return {key: request for key, request in (*requests.items(), *logins) if request is not None}
 
 
 def _list_shared_names(description: Description) -> set[str]:
-    return {"node_count", *description.lists}.union(*description.variants)
+    membership = description.membership
+    names = {"node_count", *description.lists, *(membership.initial_variables if membership else ())}
+    return names.union(*description.variants)
 
 
 def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, set[str]]]:
@@ -208,6 +250,8 @@ def _list_templates(description: Description) -> Iterator[tuple[KeyPath, str, se
         yield from (((key, name), text, lists) for name, value in table.items() for text in (name, value))
     for name, text in description.messages.signing.items() if description.messages else ():
         yield ("messages", "signing", name), text, lists
+    for name, text in description.headers.items():
+        yield ("headers", name), text, {*lists, *description.logins}
     for index, command in enumerate(description.setup):
         yield from ((("setup", index), text, lists) for text in command)
     for index, process in enumerate(description.processes):
@@ -222,11 +266,16 @@ def validate_variables(description: Description, node: Variables, path: KeyPath)
         if unknown := [name for name in Template(text).get_identifiers() if name not in known]:
             raise FieldError((*path, *key), f"unknown variable ${unknown[0]}; expected {', '.join(known)}")
     node_names = {*node, *_list_shared_names(description)}
+    if names := node_names.intersection(description.logins):
+        raise FieldError((*path, "logins", min(names)), f"${min(names)} is already a variable of the node")
+    node_names.update(description.logins)
     for name, request in _list_requests(description).items():
-        own_name = "transaction" if name == "submit" else "height"
+        own_names = ["transaction"] if name == "submit" else ["height"] * name.startswith("query")
         for key, text in request.list_templates():
-            validate_identifiers(text, {*node_names, own_name}, (*path, *name.split("."), *key))
+            validate_identifiers(text, {*node_names, *own_names}, (*path, *name.split("."), *key))
     validate_request_variables(description.requests, description.variables, node_names, path)
+    if description.membership is not None:
+        validate_membership_variables(description.membership, node_names, (*path, "membership"))
 
 
 def validate_description(description: Description, path: KeyPath) -> None:
@@ -236,13 +285,19 @@ def validate_description(description: Description, path: KeyPath) -> None:
     validate_request_templates(description.requests, description.variables, path)
     if description.messages is not None:
         validate_message_hook(description.messages, (*path, "messages"))
+    if description.membership is not None:
+        validate_membership(description.membership, (*path, "membership"))
+    validate_header_names(description.headers, path)
+    validate_names(description.logins, (*path, "logins"))
     for field in "files", "directories", "disks":
         for name in getattr(description, field):
             if not posixpath.isabs(name) or posixpath.normpath(name) != name:
                 raise FieldError((*path, field), f"expected a normalized absolute path, got {name!r}")
     for name, request in _list_requests(description).items():
         validate_transport(request, (*path, *name.split(".")))
-        if isinstance(request, Query | ResultsQuery):
+        if isinstance(request, Login):
+            validate_pattern(request.expired, set(), set(), (*path, *name.split("."), "expired"))
+        if isinstance(request, Query | ResultsQuery | Login):
             validate_pattern(request.pattern, {"value"}, set(), (*path, *name.split("."), "pattern"))
     for index, variant in enumerate(description.variants):
         if missing := set().union(*description.variants) - set(variant):

@@ -20,11 +20,15 @@ LOG_EVENT, FILE_EVENT, TRIGGER_EVENT, ACCEPTANCE_EVENT, QUERY_START_EVENT, QUERY
 REQUEST_EVENT, NOTE_EVENT, REQUESTS_END_EVENT = range(16, 19)
 # The text of a CODE_EVENT has the 32-bit indexes of traced blocks (runtimes/native/breakpoints.py).
 CODE_EVENT: Final = 32
+# A joining node has given up, so the run no longer waits for it.
+ABSENCE_EVENT: Final = 24
 REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX = "request.", "reply.", "error.", "check."
 # As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
 # QUERY_END_EVENT, whose round is the first height without an answer, or 0 if unknown. A second such payload
 # makes it retry from there, with an event for each answer. It is not UTF-8, so no transaction equals it.
 FINAL_QUERY_INPUT: Final = b"\xfffinal query"
+# The SUBMIT payloads of a graceful stop, and of the rules `join` and `leave`.
+STOP_INPUT, JOIN_INPUT, LEAVE_INPUT = b"\xffstop", b"\xffjoin", b"\xffleave"
 # The round of a QUERY_START_EVENT has a hash of the query's field, and above it one of its results' field.
 FIELD_HASH_BITS: Final = 31
 FIELD_HASH_MASK: Final = (1 << FIELD_HASH_BITS) - 1

@@ -146,6 +146,8 @@ class Wire(ABC):
     sector_layout: SectorLayout = SectorLayout()
     # Whether its messages are the segments of TCP connections, which a rule can reset.
     has_connections: bool = False
+    # Whether the rules `join` and `leave` apply.
+    has_member_changes: bool = False
     # Whether correct clients produce equal bytes from equal inputs, which randomized timeouts rule out.
     # Only then does triage attribute a divergence by feeding one node's inputs to the other builds.
     has_comparable_outputs: bool = False

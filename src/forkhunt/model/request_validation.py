@@ -33,9 +33,17 @@ _VARIABLE_KINDS: Final = (
 Templates = Mapping[str, RequestTemplate]
 
 
-def _fill_template(text: str, value: str) -> str:
+def fill_template(text: str, value: str) -> str:
+    """Return the template `text` with `value` for every variable."""
     template = Template(text)
     return template.substitute(dict.fromkeys(template.get_identifiers(), value))
+
+
+def validate_header_names(names: Iterable[str], path: KeyPath) -> None:
+    """Raise `FieldError` for the first of `names`, in the table `headers` at `path`, that HTTP forbids."""
+    for name in names:
+        if not _HEADER_NAME.fullmatch(name):
+            raise FieldError((*path, "headers", name), "expected the name of an HTTP header")
 
 
 def validate_transport(request: DaemonRequest, path: KeyPath) -> None:
@@ -50,13 +58,11 @@ def validate_transport(request: DaemonRequest, path: KeyPath) -> None:
             raise FieldError((*path, "tcp", len(request.tcp) - 1), "the last step needs the key expect")
     elif (has_http_key or request.port) if request.command else None in (request.port, request.path):
         raise FieldError(path, "set either port and path, or only command, or port and tcp")
-    for name in request.headers:
-        if not _HEADER_NAME.fullmatch(name):
-            raise FieldError((*path, "headers", name), "expected the name of an HTTP header")
+    validate_header_names(request.headers, path)
     for index, step in enumerate(request.tcp):
         validate_pattern(step.expect, set(), {"body"}, (*path, "tcp", index, "expect"))
         try:
-            bytes.fromhex(_fill_template(step.send_hex, "00"))
+            bytes.fromhex(fill_template(step.send_hex, "00"))
         except ValueError as error:
             raise FieldError((*path, "tcp", index, "send_hex"), str(error)) from None
         if step.send and step.send_hex:
@@ -70,7 +76,8 @@ def validate_identifiers(text: str, known: Collection[str], path: KeyPath) -> No
             raise FieldError(path, f"unknown variable ${name}; expected {', '.join(sorted(known))}")
 
 
-def _validate_names(names: Iterable[str], path: KeyPath) -> None:
+def validate_names(names: Iterable[str], path: KeyPath) -> None:
+    """Raise `FieldError` for the first of `names`, the keys of the table at `path`, that is no identifier."""
     for name in names:
         if not _NAME.fullmatch(name):
             raise FieldError((*path, name), "a name has up to 40 ASCII letters, digits and underscores")
@@ -101,7 +108,7 @@ def _validate_request_template(template: RequestTemplate, templates: Templates, 
     validate_transport(template, path)
     for key in "success", "rejected":
         validate_pattern(getattr(template, key), set(), set(), (*path, key))
-    _validate_names(template.captures, (*path, "captures"))
+    validate_names(template.captures, (*path, "captures"))
     for name, capture in template.captures.items():
         validate_pattern(capture.pattern, {"value"}, set(), (*path, "captures", name, "pattern"))
     for name in template.before:
@@ -115,7 +122,7 @@ def _validate_request_template(template: RequestTemplate, templates: Templates, 
             reason = f"request {check.request!r} must only read, but has keys or a check"
             raise FieldError((*path, "check", "request"), reason)
         validate_template(check.expected, (*path, "check", "expected"))
-        validate_pattern(_fill_template(check.expected, "x"), set(), set(), (*path, "check", "expected"))
+        validate_pattern(fill_template(check.expected, "x"), set(), set(), (*path, "check", "expected"))
         for key in "missing", "skip":
             validate_pattern(getattr(check, key), set(), set(), (*path, "check", key))
 
@@ -124,8 +131,8 @@ def validate_request_templates(
     templates: Templates, variables: Mapping[str, Variable], path: KeyPath
 ) -> None:
     """Raise `FieldError` for a mistake in the `requests` or `variables` of the description at `path`."""
-    _validate_names(templates, (*path, "requests"))
-    _validate_names(variables, (*path, "variables"))
+    validate_names(templates, (*path, "requests"))
+    validate_names(variables, (*path, "variables"))
     for name, template in templates.items():
         _validate_request_template(template, templates, (*path, "requests", name))
     for name, variable in variables.items():

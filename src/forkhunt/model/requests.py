@@ -91,6 +91,15 @@ class Capture(Record):
     pattern: str | None = None
 
 
+class Login(DaemonRequest, kw_only=True):
+    """Gets a credential, which `field` and `pattern` select, after a failure that matches `expired`."""
+
+    expired: str
+    field: str | None = None
+    pattern: str | None = None
+    timeout_ms: Interval = 3000
+
+
 class WriteCheck(Record):
     """Reads an acknowledged write back with the template `request`, and the variables of the write.
 

@@ -120,7 +120,8 @@ class Crash(BaseRule, kw_only=True):
     `disk` says what happens to unsynced writes. "lose", "tear" and "keep" are power losses, and
     `torn_writes` overrides them for single files. "cache" is a process crash: the writes stay readable
     and unsynced. "wipe" erases synced writes too, and from then on counts against the fault budget.
-    `client` restarts the node into another build, on the old disk.
+    `client` restarts the node into another build, on the old disk. With `grace_ms`, a described daemon gets
+    SIGTERM at that output, and the crash follows that much later.
     """
 
     nodes: Nodes
@@ -128,6 +129,19 @@ class Crash(BaseRule, kw_only=True):
     disk: DiskFault = "lose"
     client: str | None = None
     torn_writes: tuple[TornWrite, ...] = ()
+    grace_ms: Milliseconds = 0
+
+
+class Join(BaseRule, kw_only=True):
+    """Adds the nodes to a described daemon's cluster. They are no members until then, and run no daemon."""
+
+    nodes: Nodes
+
+
+class Leave(BaseRule, kw_only=True):
+    """Removes the nodes from a described daemon's cluster, and then stops them."""
+
+    nodes: Nodes
 
 
 class Pause(BaseRule, kw_only=True):
@@ -238,7 +252,7 @@ class Forge(InjectionRule, kw_only=True):
 
 Rule = (
     Drop | Hold | Delay | Reorder | Duplicate | Partition | Crash | Pause | Skew | Submit | Corrupt | Forge
-    | Reset | Inject | Isolate | Expire | Edit | Suspend | Observe
+    | Reset | Inject | Isolate | Expire | Edit | Suspend | Observe | Join | Leave
 )  # fmt: skip
 
 

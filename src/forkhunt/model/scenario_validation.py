@@ -15,6 +15,8 @@ from forkhunt.model.scenario import (
     Edit,
     Inject,
     InjectionRule,
+    Join,
+    Leave,
     NetworkRule,
     NodeRule,
     Nodes,
@@ -76,6 +78,8 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
         raise FieldError((*path, "action"), f"protocol {protocol.name!r} has no connections to reset")
     if isinstance(rule, NodeRule):
         _validate_node_rule(rule, instance_count, protocol, path)
+    if isinstance(rule, Join | Leave) and not protocol.has_member_changes:
+        raise FieldError((*path, "action"), f"the members of protocol {protocol.name!r} cannot join or leave")
     match_types = [*protocol.message_types, *(() if needs_message(rule) else OUTPUT_TYPES)]
     if get_trigger(rule.at) is not None:
         _validate_trigger(rule, protocol, (*path, "at"))
@@ -86,6 +90,8 @@ def _validate_rule(rule: Rule, instance_count: int, protocol: Protocol, path: Ke
         _validate_nodes((rule.node,), instance_count, (*path, "node"))
     else:
         _validate_nodes(rule.nodes, instance_count, (*path, "nodes"))
+    if isinstance(rule, Crash) and rule.grace_ms and not protocol.has_connections:
+        raise FieldError((*path, "grace_ms"), f"needs a described daemon, not protocol {protocol.name!r}")
     if isinstance(rule, Crash) and rule.torn_writes:
         _validate_torn_writes(rule, (*path, "torn_writes"))
     if rule.at.type is not None and rule.at.type not in match_types:

@@ -35,6 +35,8 @@ _POSITION: Final = struct.Struct("<BIQ")
 SYN, FIN, RST, DATAGRAM, PROBE = 1, 2, 4, 8, 16
 # Stands for the FIN or RST of each connection of a dead process.
 EXIT: Final = 32
+# Passes between the operators of two nodes (runtimes/native/operator.py), and reaches no socket.
+OPERATOR: Final = 64
 # Flags, source and destination port, source and destination endpoint, sequence number, next expected
 # sequence number, and how many bytes the sender's application has read.
 SEGMENT_HEADER: Final = struct.Struct("<BHHQQIIQ")
@@ -53,6 +55,8 @@ class StartPayload(Struct, omit_defaults=True):
     variant: int = 0
     revision: Revision | None = None
     sync_us: int = 0
+    # The nodes that are no initial members.
+    joining: tuple[int, ...] = ()
 
     def get_revision(self) -> Revision:
         """Return the revision with which the nodes run."""

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 from typing import Final
 
 from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, DaemonEvent
+from forkhunt.model.member_requests import CHANGE_NAMES
 from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator.simulator import Simulator
 
@@ -30,6 +31,9 @@ def list_event_names(simulator: Simulator) -> list[str]:
         for prefix in (REPLY_PREFIX, CHECK_PREFIX)[: 1 + (template.check is not None)]
         if template.weight
     }
+    descriptions = map(get_description, simulator.origin.runtimes.values())
+    if all(description and description.membership for description in descriptions):
+        request_names.update(REPLY_PREFIX + name for name in CHANGE_NAMES)
     return sorted(set.intersection(*names) | request_names)
 
 

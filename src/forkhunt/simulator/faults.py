@@ -1,6 +1,9 @@
 """Matches client outputs against the rule table, and fires the rules that act once."""
 
+from typing import Final
+
 from forkhunt.model import abi
+from forkhunt.model.events import STOP_INPUT
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.simulator.events import pack_header, schedule_event, store_record
 from forkhunt.simulator.state import (
@@ -9,10 +12,14 @@ from forkhunt.simulator.state import (
     DOWN,
     DUPLICATE,
     EXPIRE,
+    FAILED,
     FINALIZE_TYPE,
     INJECT_REQUEST,
     INPUT,
     ISOLATE,
+    JOIN,
+    KILL,
+    LEAVE,
     NONE,
     PARTITION,
     PAUSE,
@@ -26,6 +33,8 @@ from forkhunt.simulator.state import (
     Row,
 )
 from forkhunt.simulator.timers import expire_timer
+
+_STOP_INPUT_SIZE: Final = len(STOP_INPUT)
 
 
 @compile_function
@@ -58,6 +67,33 @@ def _start_row(state: KernelState, row: Row) -> None:
 
 
 @compile_function
+def set_absence(state: KernelState, node_index: int, is_absent: int) -> None:
+    """Start or stop to wait for a node."""
+    node = state.nodes[node_index]
+    if node.is_honest and node.status != FAILED and node.finalized_height < state.target_height:
+        state.unfinished_count += node.is_absent - is_absent
+    node.is_absent = is_absent
+
+
+@compile_function
+def crash_node(state: KernelState, row_index: int, node_index: int) -> None:
+    """Crash a node unless it is down, and restart it when the row ends."""
+    node = state.nodes[node_index]
+    if node.status == RUNNING:
+        node.status = DOWN
+        node.crash_count += 1
+        add_request(state, CRASH_REQUEST, node_index, row_index)
+        schedule_event(state, state.rows[row_index].end_time, RESTART, node_index, row_index)
+
+
+@compile_function
+def _submit_input(state: KernelState, node_index: int, address: int, length: int) -> int:
+    record_index = store_record(state, node_index, abi.SUBMIT, pack_header(abi.SUBMIT, 0, length), address)
+    schedule_event(state, state.now, INPUT, node_index, record_index)
+    return record_index
+
+
+@compile_function
 def _apply_to_node(state: KernelState, row_index: int, node_index: int) -> None:
     row = state.rows[row_index]
     node = state.nodes[node_index]
@@ -72,14 +108,15 @@ def _apply_to_node(state: KernelState, row_index: int, node_index: int) -> None:
     elif row.action == SKEW:
         node.skew_ms += row.amount
     elif row.action == SUBMIT:
-        header = pack_header(abi.SUBMIT, 0, row.amount)
-        record_index = store_record(state, node_index, abi.SUBMIT, header, row.address)
-        schedule_event(state, state.now, INPUT, node_index, record_index)
+        _submit_input(state, node_index, row.address, row.amount)
+    elif row.action == JOIN or row.action == LEAVE:
+        node.change_record = max(0, _submit_input(state, node_index, row.address, row.amount))
+        set_absence(state, node_index, int(row.action == LEAVE or state.is_in_final_phase != 0))
+    elif not row.amount:
+        crash_node(state, row_index, node_index)
     elif node.status == RUNNING:
-        node.status = DOWN
-        node.crash_count += 1
-        add_request(state, CRASH_REQUEST, node_index, row_index)
-        schedule_event(state, row.end_time, RESTART, node_index, row_index)
+        _submit_input(state, node_index, row.address, _STOP_INPUT_SIZE)
+        schedule_event(state, state.now + row.amount, KILL, node_index, row_index)
 
 
 @compile_function

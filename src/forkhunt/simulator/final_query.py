@@ -46,11 +46,14 @@ def _find_instances(memory: KernelMemory, event: int, first_record: int) -> set[
     return set(_select_events(memory, event, first_record)[["node", "state_code"]].tolist())
 
 
+def is_serving(memory: KernelMemory, node: int) -> bool:
+    """Test whether `node` runs as a member of the cluster."""
+    return bool(memory.statuses[node] == RUNNING and not memory.nodes["is_absent"][node])
+
+
 def _select_running(memory: KernelMemory, instances: set[tuple[int, int]]) -> set[tuple[int, int]]:
     crash_counts = memory.nodes["crash_count"]
-    return {
-        item for item in instances if memory.statuses[item[0]] == RUNNING and crash_counts[item[0]] == item[1]
-    }
+    return {item for item in instances if is_serving(memory, item[0]) and crash_counts[item[0]] == item[1]}
 
 
 def exchange_inputs(
@@ -70,7 +73,7 @@ def exchange_inputs(
         _submit_input(memory.states, node, get_address(payload), len(payload))
     stop_event_count, end_ms = memory["stop_event_count"], memory["now"] + timeout_ms
     memory["unfinished_count"] += 1
-    memory["quiet_time"], memory["ignores_conflict"] = end_ms, 1
+    memory["quiet_time"], memory["ignores_conflict"], memory["is_in_final_phase"] = end_ms, 1, 1
     while pending and memory["now"] < end_ms:
         first_record, next_event_count = memory["record_count"], memory["event_count"] + 1
         memory["stop_event_count"] = min(stop_event_count, next_event_count)

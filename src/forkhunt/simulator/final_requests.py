@@ -10,7 +10,7 @@ from forkhunt.model.request_records import (
 )
 from forkhunt.model.requests import create_marker, get_request
 from forkhunt.runtimes.descriptions import get_description
-from forkhunt.simulator.final_query import exchange_inputs
+from forkhunt.simulator.final_query import exchange_inputs, is_serving
 from forkhunt.simulator.lost_writes import (
     can_replace,
     list_honest_nodes,
@@ -18,7 +18,6 @@ from forkhunt.simulator.lost_writes import (
     read_sent_requests,
 )
 from forkhunt.simulator.run import Run
-from forkhunt.simulator.state import RUNNING
 from forkhunt.simulator.summary import judge_run
 
 # A node ends each phase sooner, unless a rule holds it.
@@ -28,7 +27,7 @@ _MARKER_ROUND_COUNT: Final = 2
 
 
 def _list_running_nodes(run: Run) -> list[int]:
-    return [node for node in list_honest_nodes(run) if run.memory.statuses[node] == RUNNING]
+    return [node for node in list_honest_nodes(run) if is_serving(run.memory, node)]
 
 
 def finish_requests(run: Run, advance: Callable[[], int]) -> int | None:
@@ -53,7 +52,7 @@ def finish_requests(run: Run, advance: Callable[[], int]) -> int | None:
     for node in order * _MARKER_ROUND_COUNT:
         description = get_description(run.runtimes[run.client_names[memory.nodes["client"][node]]])
         request = description and create_marker(description.requests, description.variables, requests)
-        if not request or memory.statuses[node] != RUNNING:
+        if not request or not is_serving(memory, node):
             continue
         first_index = memory["record_count"]
         if (reason := send_inputs([node], encode_request(request))) is not None:

@@ -14,7 +14,7 @@ from forkhunt.simulator.events import (
     pop_event,
     schedule_event,
 )
-from forkhunt.simulator.faults import add_request, fire_row
+from forkhunt.simulator.faults import add_request, crash_node, fire_row
 from forkhunt.simulator.features import note_injected
 from forkhunt.simulator.hashing import mix
 from forkhunt.simulator.outputs import (
@@ -35,6 +35,7 @@ from forkhunt.simulator.state import (
     INPUT_CAPACITY,
     INPUT_TYPE_BASE,
     INTERRUPTED,
+    KILL,
     MALFORMED_OUTPUT,
     NONE,
     RESTART,
@@ -76,6 +77,8 @@ def start_node(
     if node_index < state.instance_count:
         node.queue_head = 0
         append_to_node(state, INPUT, node_index, _GENESIS_RECORD)
+        if node.change_record:
+            append_to_node(state, INPUT, node_index, node.change_record)
 
 
 @compile_function
@@ -231,6 +234,8 @@ def _advance_time(state: KernelState) -> None:
             fire_row(state, argument, NONE)
         elif kind == RESTART:
             add_request(state, RESTART_REQUEST, node_index, argument)
+        elif kind == KILL:
+            crash_node(state, argument, node_index)
 
 
 @compile_function

@@ -1,11 +1,11 @@
 """Validates a node's outbox and applies its records in order."""
 
 from forkhunt.model import abi
-from forkhunt.model.events import CURRENT_HEIGHT, EVENT_HEADER, NO_TRIGGER, TRIGGER_EVENT
+from forkhunt.model.events import ABSENCE_EVENT, CURRENT_HEIGHT, EVENT_HEADER, NO_TRIGGER, TRIGGER_EVENT
 from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.events import store_record
-from forkhunt.simulator.faults import add_request, match_rows
+from forkhunt.simulator.faults import add_request, match_rows, set_absence
 from forkhunt.simulator.features import note_transition
 from forkhunt.simulator.hashing import hash_memory, mix
 from forkhunt.simulator.network import send_message, store_message
@@ -57,7 +57,7 @@ def fail_node(state: KernelState, node_index: int, reason: int) -> None:
     """Stop a node for the rest of the run, which no longer waits for it."""
     node = state.nodes[node_index]
     node.status = FAILED
-    if node.is_honest and node.finalized_height < state.target_height:
+    if node.is_honest and not node.is_absent and node.finalized_height < state.target_height:
         state.unfinished_count -= 1
     add_request(state, FAILURE_REQUEST, node_index, reason)
 
@@ -134,7 +134,7 @@ def _finalize(state: KernelState, node_index: int, header: int, address: int) ->
         if node.finalized_height < min(height, state.target_height):
             state.progress_time = state.now
             state.highest_round = state.round_change_count = 0
-            state.unfinished_count -= height >= state.target_height
+            state.unfinished_count -= height >= state.target_height and not node.is_absent
     node.finalized_height = max(node.finalized_height, height)
     match_rows(state, node_index, FINALIZE_TYPE, height, node.round_number, NONE)
 
@@ -168,7 +168,9 @@ def _apply_event(state: KernelState, node_index: int, header: int, address: int)
     height, round_number = load_int64(address + 8), load_int64(address + 16)
     if height <= CURRENT_HEIGHT:
         height = node.finalized_height + 1
-    if header >> 16 & 0xFFFF != TRIGGER_EVENT:
+    if header >> 16 & 0xFFFF == ABSENCE_EVENT:
+        set_absence(state, node_index, 1)
+    elif header >> 16 & 0xFFFF != TRIGGER_EVENT:
         record_index = store_record(state, node_index, abi.EVENT, header, address)
         if record_index != NONE:
             record = state.records[record_index]

@@ -9,7 +9,8 @@ from msgspec import structs
 
 from forkhunt.model import scenario as model
 from forkhunt.model.errors import InputError
-from forkhunt.model.events import get_trigger
+from forkhunt.model.events import JOIN_INPUT, LEAVE_INPUT, STOP_INPUT, get_trigger
+from forkhunt.model.membership import list_effective_rules
 from forkhunt.model.node_rules import encode_rule_input, list_byzantine_instances
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import OUTPUT_TYPES, Match, Nodes, Rule, Scenario
@@ -78,7 +79,13 @@ def _get_effect(rule: Rule, transaction: bytes) -> _Effect:
         case model.Partition():
             return _Effect(state.PARTITION, rule.nodes, rule.duration_ms, _DIRECTIONS[rule.direction])
         case model.Crash():
-            return _Effect(state.CRASH, rule.nodes, rule.down_ms)
+            duration_ms = rule.grace_ms + rule.down_ms
+            address = get_address(STOP_INPUT) if rule.grace_ms else 0
+            return _Effect(state.CRASH, rule.nodes, duration_ms, rule.grace_ms, address)
+        case model.Join():
+            return _Effect(state.JOIN, rule.nodes, 0, len(JOIN_INPUT), get_address(JOIN_INPUT))
+        case model.Leave():
+            return _Effect(state.LEAVE, rule.nodes, 0, len(LEAVE_INPUT), get_address(LEAVE_INPUT))
         case model.Pause():
             return _Effect(state.PAUSE, rule.nodes, rule.duration_ms)
         case model.Isolate():
@@ -125,7 +132,7 @@ def compile_rules(scenario: Scenario, protocol: Protocol) -> RuleTable:
     transactions = encode_transactions(scenario, protocol)
     instance_count = len(scenario.clients) + len(scenario.twins)
     rows: list[tuple[int, ...]] = []
-    for index, rule in enumerate(scenario.rules):
+    for index, rule in enumerate(list_effective_rules(scenario)):
         if isinstance(rule, model.Edit):
             # The search and the minimizer can make a node honest, which must then send what its build sends.
             nodes = tuple(node for node in list_byzantine_instances(scenario) if node in rule.nodes)

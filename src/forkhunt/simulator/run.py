@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct, structs
 
 from forkhunt.model.errors import InputError
+from forkhunt.model.membership import list_joining_nodes
 from forkhunt.model.node_rules import list_edited_instances
 from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, DiskFault, Forge, Inject, Reset, Scenario
@@ -187,7 +188,7 @@ class Run:
             "instance_count": len(identities),
             "header_size": layout.size,
             "vote_types": sum(1 << code for code in layout.vote_types if code < 63),
-            "unfinished_count": len(self._awaited_nodes),
+            "unfinished_count": len(self._awaited_nodes.difference(list_joining_nodes(scenario))),
             "conflict_height": state.HEIGHT_CAPACITY,
             "any_conflict_height": state.HEIGHT_CAPACITY,
             "arena_address": memory.arena.ctypes.data,
@@ -223,7 +224,8 @@ class Run:
                 self._inject(rule, detail, argument)
             elif isinstance(rule, Crash):
                 if kind == state.CRASH_REQUEST:
-                    self.state.crashes.append(NodeCrash(argument, memory["now"], not is_timed(rule)))
+                    is_within_step = not (is_timed(rule) or rule.grace_ms)
+                    self.state.crashes.append(NodeCrash(argument, memory["now"], is_within_step))
                 # Shadows go first, so that they have their files before their node's START.
                 for node in (*self.get_shadows(argument), argument):
                     if kind == state.CRASH_REQUEST:
@@ -283,6 +285,8 @@ class Run:
         nodes = nodes[: len(identities)]
         nodes["identity"], nodes["is_honest"], nodes["first_shadow"] = identities, is_honest, first_shadows
         nodes["shadow_count"] = shadow_counts
+        for node in list_joining_nodes(self.scenario):
+            nodes["is_absent"][node] = 1
         return len(clients)
 
     def get_shadows(self, node: int) -> range:

@@ -29,10 +29,10 @@ INPUT_CAPACITY: Final = 1 << 26
 # Node status.
 DOWN, RUNNING, FAILED = range(3)
 # Event kinds. An INPUT is a record that does not count as a delivery.
-DELIVERY, INPUT, TIMER, WAKE, TRIGGER, RESTART = range(6)
+DELIVERY, INPUT, TIMER, WAKE, TRIGGER, RESTART, KILL = range(7)
 # Rule actions. Those up to DUPLICATE act on each selected message; the others fire once.
 DROP, HOLD, DELAY, REORDER, DUPLICATE, PARTITION, PAUSE, SKEW, SUBMIT = range(9)
-ISOLATE, EXPIRE, CRASH, INJECT = range(9, 13)
+ISOLATE, EXPIRE, JOIN, LEAVE, CRASH, INJECT = range(9, 15)
 # The action of a row that starts a network rule at an event.
 START_RULE: Final = 32
 # Type codes of outputs that are not messages, in the order of OUTPUT_TYPES.
@@ -78,6 +78,10 @@ class Node:
     complete_outbox_length: int
     client: int
     is_honest: int
+    # It has not joined yet, or it is leaving, so the run does not wait for it.
+    is_absent: int
+    # The input of its `join` or `leave` rule, which each later instance gets again, or 0.
+    change_record: int
     keeps_disk: int
     first_shadow: int
     skew_ms: int
@@ -204,6 +208,8 @@ class KernelState:
     highest_round: int
     round_change_count: int
     unfinished_count: int
+    # The nodes have finished or timed out, and only the final queries and checks remain.
+    is_in_final_phase: int
     conflict_height: int
     ignores_conflict: int
     highest_output_height: int

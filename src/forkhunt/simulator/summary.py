@@ -240,7 +240,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
             run.add_failure(node, "output exceeds the capacity of a run")
         if node is None or memory["has_shadows"]:
             reason, is_truncated = state.STOPPED, True
-    is_counted = (nodes["is_honest"] != 0) & (nodes["status"] != state.FAILED)
+    is_counted = (nodes["is_honest"] != 0) & (nodes["is_absent"] == 0) & (nodes["status"] != state.FAILED)
     heights = dict(
         zip(np.flatnonzero(is_counted).tolist(), nodes["finalized_height"][is_counted].tolist(), strict=True)
     )

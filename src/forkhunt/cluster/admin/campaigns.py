@@ -49,7 +49,10 @@ def load_spec(
     if duration_s is None and scenario_count is None:
         duration_s, scenario_count = campaign.duration_s, campaign.scenarios
     build_set = create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds)
-    if any(build.daemon and build.daemon.requests for build in campaign.builds.values()):
+    if any(
+        build.daemon and (build.daemon.requests or build.daemon.membership)
+        for build in campaign.builds.values()
+    ):
         _try_requests(path, campaign, builds)
     seed = campaign.seed if seed is None else seed
     return CampaignSpec(build_set, duration_s, scenario_count, seed, search, campaign.gate), builds
@@ -57,12 +60,14 @@ def load_spec(
 
 def _try_requests(path: Path, campaign: Campaign, builds: Mapping[str, Build]) -> None:
     # Importing the simulator takes a second, which other campaigns do not need here.
+    from forkhunt.fuzzer.membership_trials import try_membership
     from forkhunt.fuzzer.request_trials import try_requests
     from forkhunt.simulator.simulator import create_simulator
 
     simulator = create_simulator(load_protocol(campaign.protocol), builds)
     try:
         try_requests(simulator, min(campaign.search.node_counts))
+        try_membership(simulator, min(campaign.search.node_counts))
     except FieldError as error:
         raise InputError(f"{path}: {error}") from None
 

@@ -12,6 +12,7 @@ from forkhunt.model.description import MAX_VARIANTS
 from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.liveness import MAX_FAULT_FREE_LATENCY_MS, has_wrong_clocks
+from forkhunt.model.membership import list_joining_nodes
 from forkhunt.model.protocol import (
     OTHER_DECISION,
     HeaderLayout,
@@ -83,6 +84,7 @@ class DescribedProtocol(Protocol):
     # Production software relies on atomic sectors, and calls a partly written one corruption.
     sector_layout = SectorLayout(512, _FILE_HEADER_SIZE)
     has_connections = True
+    has_member_changes = True
     rule_descriptions = RULE_DESCRIPTIONS | {
         "single_leader": "A term has at most one leader.",
         REJECTED_BLOCK: "No honest node rejects as invalid a block that an honest node accepts.",
@@ -120,11 +122,9 @@ class DescribedProtocol(Protocol):
         nodes = self.list_node_variables(scenario)
         triggers = dict.fromkeys(filter(None, (get_trigger(rule.at) for rule in scenario.rules)))
         genesis = scenario.genesis or DaemonGenesis()
-        return msgspec.json.encode(
-            segment.StartPayload(
-                scenario.heights, nodes, tuple(triggers), genesis.variant, sync_us=genesis.sync_us
-            )
-        )
+        payload = segment.StartPayload(scenario.heights, nodes, tuple(triggers), genesis.variant)
+        payload.sync_us, payload.joining = genesis.sync_us, list_joining_nodes(scenario)
+        return msgspec.json.encode(payload)
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> DaemonGenesis:
         return DaemonGenesis(random.randrange(MAX_VARIANTS))
@@ -180,6 +180,8 @@ class DescribedBftProtocol(DescribedProtocol):
     """Nodes have stakes, and less than a third of the stake can be Byzantine."""
 
     name = "bft-daemon"
+    # The fault budget and the rules on quorums assume the initial stakes.
+    has_member_changes = False
     # CometBFT 0.38 and Tendermint Core release a lock on any other quorum.
     monitor_options = MonitorOptions(ALL_RULES, unlocks_on_any_quorum=True, has_late_logs=True)
 

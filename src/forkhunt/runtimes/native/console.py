@@ -7,6 +7,7 @@ from typing import Final
 
 from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
+from forkhunt.model.events import CURRENT_HEIGHT, EVENT_HEADER, REQUEST_EVENT, EventTrigger
 from forkhunt.model.failures import FATAL_LINE, LOGGED_FAILURE
 from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.runtimes.native.errors import ClientError, LimitError
@@ -87,16 +88,25 @@ class Console:
         del self._log[:-_LOG_CAPACITY]
         self.step_log_size += len(data)
 
+    def add_request_event(self, name: str, detail: str) -> None:
+        """Log what the harness sent or got, as the event `name`."""
+        self.append_log(f"forkhunt: {name}: {detail}\n".encode())
+        header = EVENT_HEADER.pack(EventTrigger(event=name).compute_code(), CURRENT_HEIGHT, 0)
+        self._outbox.add_events([(REQUEST_EVENT, header + f"{name} {detail}".encode())])
+
     def take_log(self) -> bytes:
         """Return and clear the log."""
         log = bytes(self._log)
         self._log.clear()
         return log
 
+    def get_step_log(self) -> bytes:
+        """Return what the current step has logged."""
+        return bytes(self._log[max(0, len(self._log) - self.step_log_size) :])
+
     def _split_step_log(self) -> tuple[list[str], str | None, int]:
         """Return the step's lines, any panic message, and the index of the fatal line or the line count."""
-        step_log = self._log[max(0, len(self._log) - self.step_log_size) :]
-        lines = [_decode_line(line) for line in step_log.strip().splitlines()]
+        lines = [_decode_line(line) for line in self.get_step_log().strip().splitlines()]
         panic = next(filter(_PANIC.search, lines), None)
         fatal_indexes = (index for index, line in enumerate(lines) if FATAL_LINE.search(line))
         return lines, panic, max(fatal_indexes, default=lines.index(panic) if panic else len(lines))

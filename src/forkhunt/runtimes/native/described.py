@@ -9,7 +9,7 @@ import msgspec
 
 from forkhunt.model import abi, segment
 from forkhunt.model.daemon import Address, Daemon, Launch, RpcPlan
-from forkhunt.model.description import Description, create_variables, read_position, validate_variables
+from forkhunt.model.description import Description, NodeVariables, read_position, validate_variables
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
@@ -74,8 +74,8 @@ class DescribedDaemon(Daemon):
             raise InputError("the build has a daemon description, which its protocol does not use") from None
         description = self.description
         validate_variables(description, decoded.nodes[index], ("daemon",))
-        variables = create_variables(description, decoded.nodes, index)
-        variables |= description.get_variant(decoded.variant)
+        node_variables = NodeVariables(description, decoded.nodes, decoded.variant, decoded.joining)
+        variables = node_variables.create(index)
 
         def expand(text: str) -> str:
             return Template(text).substitute(variables)
@@ -91,7 +91,13 @@ class DescribedDaemon(Daemon):
             environment={expand(name): expand(text) for name, text in description.environment.items()},
             heights=decoded.heights,
             rpc=RpcPlan(
-                description.query, description.submit, variables, description.requests, description.variables
+                description.query,
+                description.submit,
+                variables,
+                description.requests,
+                description.variables,
+                description.headers,
+                description.logins,
             ),
             triggers=decoded.triggers,
             revision=decoded.get_revision(),
@@ -100,6 +106,8 @@ class DescribedDaemon(Daemon):
             failing_calls=description.failing_calls,
             messages=messages,
             time_scale=self._time_scale,
+            node_variables=node_variables,
+            is_joining=index in decoded.joining,
             disks=tuple(map(expand, description.disks)),
             setup=tuple(tuple(map(expand, command)) for command in description.setup),
             processes=tuple(

@@ -15,6 +15,14 @@ class ExitError(ClientError):
         self.status = status
 
 
+class SignalError(ClientError):
+    """The signal `number` has terminated the process."""
+
+    def __init__(self, message: str, number: int) -> None:
+        super().__init__(message)
+        self.number = number
+
+
 class LimitError(ClientError):
     """The client exceeded a limit that Linux does not have. gaps.py decides whether that is its failure."""
 

@@ -11,6 +11,7 @@ from forkhunt.model.segment import (
     DATA_OFFSET,
     DATAGRAM,
     EXIT,
+    OPERATOR,
     RST,
     SEGMENT_HEADER,
     SEGMENT_TYPE,
@@ -23,6 +24,7 @@ from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
 from forkhunt.runtimes.native.node_rules import NodeRules
+from forkhunt.runtimes.native.operator import Operator
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.requests import RequestSender
@@ -79,17 +81,23 @@ class Host:
         self._id_prefix = self._endpoint_count = self._height = 0
         outbox.flush_streams = self._flush_connections
 
-    def attach_processes(self, processes: ProcessGroup) -> None:
+    def attach_processes(self, processes: ProcessGroup, has_new_disk: bool) -> None:
         """Take the daemon's clock and deadlines, before any other call."""
         self._scheduler = scheduler = processes.daemon.scheduler
         self.get_time = scheduler.get_time
         # The clock is set only when the first step runs.
         scheduler.deadlines[self._set_id_prefix] = 0
         launch, outbox, console = self._launch, self._outbox, self._console
-        sender = RequestSender(launch.rpc.variables, processes, self._find_local_listener)
+        sender = RequestSender(launch.rpc, processes, self._find_local_listener)
         self._rpc = RpcClient(launch, self._index, outbox, console, scheduler, sender)
         self._workload = Workload(launch, self._seed, sender, scheduler, outbox, console)
         self._rules = NodeRules(launch, processes.daemon, outbox, console)
+        self._operator = Operator(
+            launch, self._index, has_new_disk, processes, sender, self._send_operator_message, outbox, console
+        )
+
+    def _send_operator_message(self, peer: int, data: bytes) -> None:
+        self.send_segment(peer, SEGMENT_HEADER.pack(OPERATOR, 0, 0, 0, 0, 0, 0, 0) + data)
 
     def _create_id(self) -> int:
         self._endpoint_count += 1
@@ -219,7 +227,7 @@ class Host:
         if sender is None and message == FINAL_QUERY_INPUT:
             self._rpc.start_final_query()
         elif sender is None:
-            if not (self._rules.take_input(message) or self._workload.take_input(message)):
+            if not any(part.take_input(message) for part in (self._rules, self._operator, self._workload)):
                 self._rpc.submit_transaction(message)
         elif len(message) >= DATA_OFFSET and has_valid_checksum(message):
             self._handle_segment(sender, message)
@@ -245,6 +253,8 @@ class Host:
         source, destination = Address(self._hosts[peer], source_port), Address(self._own_host, port)
         if flags & DATAGRAM:
             self._receive_datagram(source, destination, message[DATA_OFFSET:])
+        elif flags & OPERATOR:
+            self._operator.take_message(peer, message[DATA_OFFSET:])
         elif flags & EXIT:
             self._handle_exit(peer, source_id, counts[-1])
         elif flags & SYN and not local_id and self._find_bound(Socket, destination):

@@ -172,7 +172,7 @@ class NativeNode:
         processes = ProcessGroup(machine, 2 * self._seed, launch.environment)
         self._running = _Running(processes, transport, volume, launch)
         if isinstance(transport, Host):
-            transport.attach_processes(processes)
+            transport.attach_processes(processes, volume.is_new)
         Startup(launch, processes, volume, self.console).start_programs()
 
     def stop(self) -> None:

@@ -312,6 +312,16 @@ class Process:
         for number in list(self._descriptors.entries):
             self._descriptors.remove(number)
 
+    def send_signal(self, number: int) -> None:
+        """Send a signal as another process would."""
+        self._signals.sys_kill(0, number)
+
+    def end_threads(self) -> None:
+        """End the process as its exit does. Its clock and the deadlines of others stay, until `close`."""
+        self.scheduler.remove_threads()
+        self._spin_loops.clear()
+        self.close_descriptors()
+
     def close(self) -> None:
         """Kill the process."""
         if self._executable_base is not None:

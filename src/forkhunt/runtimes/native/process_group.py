@@ -19,19 +19,32 @@ class ProcessGroup:
     """Runs one process at a time, until all are blocked. The daemon does not run while `is_daemon_paused`.
 
     `last_process` is the one that ran last. `endless_factor` applies to each `Process.run`.
+    The host's timers stay on `daemon`, also after its exit. `server` is the process that runs the build's
+    executable now: `daemon`, a later one, or none. Its failure is the node's, unless `accept_exit` is true.
     """
 
     def __init__(self, machine: Machine, seed: int, environment: Mapping[str, str]) -> None:
         self._machine, self._environment = machine, environment
         self.daemon = self.last_process = Process(machine, seed)
+        self.server: Process | None = None
+        self.accept_exit: Callable[[ClientError], bool] | None = None
         self.is_daemon_paused = False
         self.endless_factor: int | None = None
         # Each command's executable, and the callback for its exit status.
-        self._commands: dict[Process, tuple[str, Callable[[int], None]]] = {}
+        self._commands: dict[Process, tuple[str, Callable[[int], None] | None]] = {}
 
     def start_daemon(self, arguments: Sequence[str], write_output: Sink, write_error: Sink) -> None:
         """Load the build's executable."""
         self.daemon.start([EXECUTABLE_PATH, *arguments], self._environment, write_output, write_error)
+        self.server = self.daemon
+
+    def start_server(
+        self, arguments: Sequence[str], environment: Mapping[str, str], write_output: Sink, write_error: Sink
+    ) -> None:
+        """Load the build's executable into a new process, on a node that runs none."""
+        self.server = process = Process(self._machine, self._machine.random.getrandbits(62))
+        self._commands[process] = EXECUTABLE_PATH, None
+        process.start([EXECUTABLE_PATH, *arguments], environment, write_output, write_error)
 
     def is_full(self) -> bool:
         """Test whether so many commands are running that a further request must wait."""
@@ -79,10 +92,11 @@ class ProcessGroup:
 
     def _run_process(self, process: Process, horizon_ns: int) -> None:
         self.last_process = process
-        if process is self.daemon:
-            process.run(horizon_ns, self.endless_factor)
+        if process is self.daemon or process is self.server:
+            self._run_server(process, horizon_ns)
             return
         (executable, on_exit), status = self._commands[process], None
+        assert on_exit is not None
         try:
             process.run(horizon_ns, self.endless_factor)
         except ExitError as error:
@@ -93,6 +107,21 @@ class ProcessGroup:
         if status is not None:
             self.kill_command(process)
             on_exit(status)
+
+    def _run_server(self, process: Process, horizon_ns: int) -> None:
+        try:
+            process.run(horizon_ns, self.endless_factor)
+        except ClientError as error:
+            if process is not self.server or self.accept_exit is None or not self.accept_exit(error):
+                raise
+            self.server = None
+            process.end_threads()
+        if process is not self.daemon:
+            self.daemon.scheduler.set_clocks(
+                process.scheduler.get_time(), process.scheduler.get_wall_offset()
+            )
+            if self.server is None:
+                self.kill_command(process)
 
     def close(self) -> None:
         """Kill every process."""

@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Final, NamedTuple
 from urllib.parse import quote
 
-from forkhunt.model.daemon import Address
+from forkhunt.model.daemon import Address, RpcPlan
 from forkhunt.model.requests import DaemonRequest, RequestTemplate
 from forkhunt.model.templates import expand_template
 from forkhunt.runtimes.native.errors import LimitError
@@ -50,7 +50,14 @@ def _connect_socket(listener: Socket, link: Link, sink: Callable[[bytes], None],
     return socket
 
 
-def _encode_http_request(request: DaemonRequest, values: Mapping[str, bytes]) -> bytes:
+def _merge_headers(defaults: Mapping[str, str], headers: Mapping[str, str]) -> dict[str, str]:
+    names = {name.lower() for name in headers}
+    return {**{name: value for name, value in defaults.items() if name.lower() not in names}, **headers}
+
+
+def _encode_http_request(
+    request: DaemonRequest, values: Mapping[str, bytes], shared_headers: Mapping[str, str]
+) -> bytes:
     path, body = (expand_template(text or "", values) for text in (request.path, request.body))
     # A captured value must not end the path or a header. Stored runs have the path of `submit` unquoted.
     if isinstance(request, RequestTemplate):
@@ -61,10 +68,12 @@ def _encode_http_request(request: DaemonRequest, values: Mapping[str, bytes]) ->
         "Content-Type": "application/json" if body.startswith(b"{") else "text/plain",
         "Content-Length": str(len(body)),
     }
-    own_names = {name.lower() for name in request.headers}
-    headers = {name: value for name, value in defaults.items() if name.lower() not in own_names}
-    for name, text in request.headers.items():
-        headers[name] = quote(expand_template(text, values), safe=string.punctuation + " ")
+    own_headers = {
+        name: quote(expand_template(text, values), safe=string.punctuation + " ")
+        for name, text in _merge_headers(shared_headers, request.headers).items()
+    }
+    # A credential is empty until its login.
+    headers = {name: value for name, value in _merge_headers(defaults, own_headers).items() if value}
     method = request.method or ("GET" if request.body is None else "POST")
     lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
     return b"%b %b HTTP/1.1\r\n%b\r\n%b" % (method.encode(), path, lines.encode(), body)
@@ -222,15 +231,16 @@ Call = HttpCall | TcpCall | CommandCall
 
 
 class RequestSender:
-    """Starts the calls of one node. `variables` are the node's own."""
+    """Starts the calls of one node."""
 
     def __init__(
         self,
-        variables: Mapping[str, str],
+        plan: RpcPlan,
         processes: ProcessGroup,
         find_listener: Callable[[int], Socket | None],
     ) -> None:
-        self.node_values = {name: text.encode() for name, text in variables.items()}
+        self.node_values = {name: text.encode() for name, text in plan.variables.items()}
+        self._headers = plan.headers
         self._processes, self._find_listener = processes, find_listener
 
     def start_call(
@@ -247,4 +257,4 @@ class RequestSender:
             return None
         if request.tcp:
             return TcpCall(listener, request, values, self._processes.daemon.scheduler, on_end)
-        return HttpCall(listener, _encode_http_request(request, values), on_end)
+        return HttpCall(listener, _encode_http_request(request, values, self._headers), on_end)

@@ -1,5 +1,6 @@
 """Selects a value in a daemon's JSON response, in a canonical form."""
 
+import re
 from decimal import MAX_PREC, Context, Decimal, Inexact
 from typing import Any, Final
 
@@ -45,3 +46,14 @@ def select_value(body: bytes, field: str | None, revision: Revision) -> tuple[by
     if isinstance(value, str):
         return value.encode(), STRING
     return msgspec.json.encode(value, order="sorted"), NON_STRING
+
+
+def select_capture(body: bytes, field: str | None, pattern: str | None) -> bytes | None:
+    """Return the group `value` of `pattern` in the `field` of `body`, or None if either is absent."""
+    try:
+        value, _ = select_value(body, field, Revision.NORMALIZED_NUMBERS)
+    except ClientError:
+        return None
+    if value is None or pattern is None:
+        return value
+    return match["value"] if (match := re.search(pattern.encode(), value)) else None

@@ -31,6 +31,7 @@ from forkhunt.model.segment import RESULTS_TYPE_SHIFT, UNTYPED
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
+from forkhunt.runtimes.native.logins import LoginSession
 from forkhunt.runtimes.native.lost_heights import LostHeights
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.requests import LOGGED_BODY_SIZE, Call, RequestSender, Response
@@ -61,6 +62,9 @@ class RpcClient:
         self._launch, self._index, self._outbox, self._sender = launch, index, outbox, sender
         self._deadlines, self._get_time = scheduler.deadlines, scheduler.get_time
         self._console = console
+        self._sessions = [
+            LoginSession(name, login, sender, scheduler, console) for name, login in launch.rpc.logins.items()
+        ]
         self._last_errors: dict[str, str] = {}
         self._submission = launch.rpc.submit
         self._transactions: deque[bytes] = deque()
@@ -205,7 +209,7 @@ class RpcClient:
         if value is not None and request.pattern is not None:
             value = match["value"] if (match := re.search(request.pattern.encode(), value)) else None
         if value is None:
-            self._log_error("query", response.summary)
+            self._handle_failure("query", response)
             if self._has_stopped_retrying():
                 if self._height in self._reported and revision >= Revision.LOST_HEIGHTS:
                     self._lost_heights.add_error(self._height)
@@ -231,6 +235,11 @@ class RpcClient:
         value = self._value
         self._advance_height(value and encode_finalization(self._height, value, has_pruned_results=True))
 
+    def _handle_failure(self, key: str, response: Response) -> None:
+        self._log_error(key, response.summary)
+        for session in self._sessions:
+            session.handle_failure(response)
+
     def _log_error(self, key: str, error: str) -> None:
         """Add `error` to the node's log, unless it repeats the last one of the request `key`."""
         if self._last_errors.get(key) != error:
@@ -239,7 +248,7 @@ class RpcClient:
 
     def _finish_submission(self, call: Call) -> None:
         if not (response := call.read_response()).is_success:
-            self._log_error("submit", response.summary)
+            self._handle_failure("submit", response)
         else:
             self._add_event(ACCEPTANCE_EVENT)
 

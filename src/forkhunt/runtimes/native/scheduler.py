@@ -185,6 +185,13 @@ class ThreadScheduler:
         self.block(None)
         self.current.wake(result)
 
+    def remove_threads(self) -> None:
+        """Leave no thread that could run."""
+        for thread in self.threads.values():
+            thread.wake()
+        self.threads.clear()
+        self.runnable.clear()
+
     def _suspend(self, thread: Thread, wait: Wait) -> None:
         thread.wait = wait
         thread.is_blocked = True

@@ -25,8 +25,11 @@ class Startup:
         self._launch, self._processes, self._volume, self._console = launch, processes, volume, console
 
     def start_programs(self) -> None:
-        """Start the first program. The setup runs only on a new disk."""
-        self._processes.start_daemon(self._launch.arguments, *self._console.create_sinks())
+        """Start the first program. The setup runs only on a new disk. `Operator` starts a joining daemon."""
+        if self._launch.is_joining:
+            self._processes.daemon.end_threads()
+        else:
+            self._processes.start_daemon(self._launch.arguments, *self._console.create_sinks())
         if self._launch.setup and self._volume.is_new:
             self._processes.is_daemon_paused = True
             self._volume.begin_setup()

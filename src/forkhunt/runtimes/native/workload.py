@@ -20,10 +20,8 @@ from forkhunt.model.events import (
     NO_TRIGGER,
     NOTE_EVENT,
     REPLY_PREFIX,
-    REQUEST_EVENT,
     REQUEST_PREFIX,
     REQUESTS_END_EVENT,
-    EventTrigger,
 )
 from forkhunt.model.request_records import (
     FINISH_REQUESTS_INPUT,
@@ -39,7 +37,6 @@ from forkhunt.model.request_records import (
 from forkhunt.model.requests import (
     MAX_VALUE_SIZE,
     UNIQUE_SIZE,
-    Capture,
     Request,
     list_check_texts,
     list_rule_variables,
@@ -47,10 +44,9 @@ from forkhunt.model.requests import (
 )
 from forkhunt.model.templates import expand_template
 from forkhunt.runtimes.native.console import Console
-from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.requests import Call, RequestSender, Response
-from forkhunt.runtimes.native.responses import select_value
+from forkhunt.runtimes.native.responses import select_capture
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS, ThreadScheduler
 
 _RETRY_INTERVAL_NS: Final = 100 * MILLISECOND_NS
@@ -122,7 +118,7 @@ class Workload:
         console: Console,
     ) -> None:
         self._templates, self._variables = launch.rpc.requests, launch.rpc.request_variables
-        self._revision, self._seed, self._sender, self._scheduler = launch.revision, seed, sender, scheduler
+        self._seed, self._sender, self._scheduler = seed, sender, scheduler
         self._outbox, self._console = outbox, console
         # The latest value of each capture.
         self._captured: dict[str, bytes] = {}
@@ -151,8 +147,7 @@ class Workload:
         self._add_event(NOTE_EVENT, msgspec.json.encode(note))
 
     def _add_request_event(self, name: str, detail: str) -> None:
-        self._console.append_log(f"forkhunt: {name}: {detail}\n".encode())
-        self._add_event(REQUEST_EVENT, f"{name} {detail}".encode(), EventTrigger(event=name).compute_code())
+        self._console.add_request_event(name, detail)
 
     def _create_unique_text(self) -> str:
         self._unique_count += 1
@@ -250,21 +245,12 @@ class Workload:
             return _Reply(False, body, f"the pattern success does not match: {summary}")
         captured = {}
         for key, capture in template.captures.items():
-            if (value := self._select_capture(body, capture)) is None:
+            if (value := select_capture(body, capture.field, capture.pattern)) is None:
                 return _Reply(False, body, f"captures.{key} selects nothing: {summary}")
             captured[key] = value
         values.update(captured)
         self._captured.update(captured)
         return _Reply(True, body, summary)
-
-    def _select_capture(self, body: bytes, capture: Capture) -> bytes | None:
-        try:
-            value, _ = select_value(body, capture.field, self._revision)
-        except ClientError:
-            return None
-        if value is None or capture.pattern is None:
-            return value
-        return match["value"] if (match := re.search(capture.pattern.encode(), value)) else None
 
     def _finish_requests(self, task: _Task, read_backs: list[ReadBack]) -> Routine[None]:
         """The first of `read_backs` is the marker: a write that started after the others had succeeded."""

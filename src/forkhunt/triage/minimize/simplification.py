@@ -11,6 +11,8 @@ from forkhunt.model.scenario import (
     MAX_UINT64,
     PLAIN_STAKE,
     Crash,
+    Join,
+    Leave,
     Network,
     NetworkRule,
     Partition,
@@ -106,6 +108,8 @@ def _simplify_rule(rule: Rule) -> Iterator[Rule]:
         if rule.disk == "cache":
             # The process crash is part of the cause only if a later power loss undoes its writes.
             yield structs.replace(rule, disk="keep")
+        if rule.grace_ms:
+            yield structs.replace(rule, grace_ms=0)
         if rule.torn_writes:
             yield structs.replace(rule, torn_writes=())
         if rule.client is not None:
@@ -124,9 +128,9 @@ def simplify_rules(scenario: Scenario) -> Iterator[Scenario]:
 
 
 def narrow_rules(scenario: Scenario) -> Iterator[Scenario]:
-    """Yield variants in which one crash, pause or skew acts on fewer nodes."""
+    """Yield variants in which one crash, pause, skew or member change acts on fewer nodes."""
     for index, rule in enumerate(scenario.rules):
-        if isinstance(rule, Crash | Pause | Skew) and len(nodes := rule.nodes) > 1:
+        if isinstance(rule, Crash | Pause | Skew | Join | Leave) and len(nodes := rule.nodes) > 1:
             subsets = [nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]]
             subsets += [(*nodes[:position], *nodes[position + 1 :]) for position in range(len(nodes))]
             for subset in subsets:

@@ -5,7 +5,7 @@ import signal
 import struct
 from typing import Final, NamedTuple
 
-from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SystemCallError
+from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SignalError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import to_int32
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import PROCESS_ID, Thread, ThreadScheduler
@@ -58,7 +58,7 @@ def _get_lowest_signal(mask: int) -> int:
 
 def _create_termination(number: int) -> ClientError:
     name = signal.Signals(number).name if number < 32 else f"signal {number}"
-    return ClientError(f"terminated by {name}")
+    return SignalError(f"terminated by {name}", number)
 
 
 class Signals:
