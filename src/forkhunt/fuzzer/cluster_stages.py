@@ -9,6 +9,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
+from forkhunt.fuzzer.code_search import CodeSearch
 from forkhunt.fuzzer.corpus import Pool
 from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.deep_generator import generate_deep_scenario
@@ -110,6 +111,7 @@ class OrdinaryStage(ClusterStage):
         can_be_parent = self._unit.feedback.protocol_states and len(scenario.rules) < tuning.MUTANT_RULE_LIMIT
         trial = self._unit.run_scenario(scenario, has_shadows=has_shadows, collects_features=can_be_parent)
         self._unit.corpus.add_scenario(trial.scenario, self._pool.tag_features(trial.result.features))
+        self._unit.code_corpus.add_run(*trial)
         return trial
 
 
@@ -158,19 +160,43 @@ class SanitizerStage:
 
 
 class DaemonStage(ClusterStage):
-    """Runs described daemons, with planned rounds and with faults at the events of earlier runs."""
+    """Runs described daemons, in series: of new scenarios, and of extensions of a parent with rare code."""
+
+    _is_guided_series = False
 
     @cached_property
     def _series(self) -> DaemonGenerator:
         return DaemonGenerator(self._generator, list_event_names(self._unit.simulator))
 
+    @cached_property
+    def _code_search(self) -> CodeSearch:
+        return CodeSearch(self._generator, self._unit.code_corpus)
+
     def draw_scenario(self) -> Scenario:
-        return self._series.generate_scenario()
+        if self._code_search.has_extensions:
+            return self._code_search.generate_extension()
+        self._is_guided_series = not self._series.has_extensions and self._prefers_parent()
+        if not self._is_guided_series:
+            return self._series.generate_scenario()
+        parent = self._code_search.start_series()
+        self._parent_seeds.add(parent.seed)
+        return parent
+
+    def _prefers_parent(self) -> bool:
+        """In a small corpus, nothing is rare yet, and nearly every new scenario has new code."""
+        unit = self._unit
+        count = len(unit.code_corpus.parents) * unit.feedback.coverage
+        share = tuning.GUIDED_SERIES_SHARE * count / (count + tuning.HALF_SHARE_PARENT_COUNT)
+        return count > 0 and self._random.random() < share
 
     def _get_shadow_probability(self, scenario: Scenario) -> float:
         return 0
 
     def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> Trial:
         trial = super()._run_scenario(scenario, has_shadows=has_shadows)
-        self._series.add_run(*trial)
+        is_new = self._unit.code_corpus.add_run(*trial)
+        if self._is_guided_series:
+            self._code_search.add_run(*trial, is_new=is_new)
+        else:
+            self._series.add_run(*trial)
         return trial

@@ -31,6 +31,11 @@ class DaemonGenerator:
         # Of the current series.
         self._has_workload = self._is_single_node = False
 
+    @property
+    def has_extensions(self) -> bool:
+        """Whether the current series goes on."""
+        return self._faults is not None and self._remaining_count > 0
+
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
         """Make `scenario` the one to extend, unless it stalled, failed or forked: so would its extensions."""
         if result.events and result.ending == "finished" and not (result.divergences or result.failures):

@@ -69,7 +69,12 @@ def take_minority(protocol: Protocol, scenario: Scenario, order: Sequence[int]) 
 
 
 def create_match(events: Sequence[DaemonEvent], event: DaemonEvent) -> Match:
-    """Return the match that selects `event`, one of a run's `events`, as its first output."""
+    """Return the match that selects `event`, one of a run's `events`, as its first output.
+
+    An event without a name stands for its time.
+    """
+    if not event.name:
+        return Match(time_ms=event.time_ms)
     name, glob = _get_kind(event)
     key = event.node, event.restart_count, event.name, event.height, event.round
     skip = 0
@@ -111,6 +116,10 @@ class EventFaultGenerator:
     def _choose_late_event(self) -> DaemonEvent:
         start_ms = self._random.choices((0, self._fault_times[0], self._fault_times[-1]), (1, 7, 12))[0]
         return choose_event(self._random, self._list_events(start_ms))
+
+    def _choose_change_event(self) -> DaemonEvent:
+        last_ms = self._fault_times[-1]
+        return choose_event(self._random, self._list_events(last_ms + 1, last_ms + 5 * ROUND_MS))
 
     def _list_request_effects(self) -> dict[Hashable, list[DaemonEvent]]:
         """Return the events of all nodes from each request until soon after its end, by template and kind."""
@@ -217,8 +226,7 @@ class EventFaultGenerator:
 
         Safety then rests on what the shared nodes remember.
         """
-        random, last_ms = self._random, self._fault_times[-1]
-        event = choose_event(self._random, self._list_events(last_ms + 1, last_ms + 5 * ROUND_MS))
+        random, event = self._random, self._choose_change_event()
         # A later time lets the messages that follow the event leave or arrive.
         is_before_sync = event.name == "before_sync"
         delay_ms = 0 if is_before_sync else random.choice((0, 0, 1, random.randint(2, ROUND_MS // 8)))

@@ -81,9 +81,10 @@ class RequestGenerator:
         mix: Mapping[str, int],
         pinned: Mapping[str, str | int],
         size: int,
+        targets: Sequence[int] | None = None,
     ) -> Scenario:
         random, nodes = self._random, range(len(scenario.clients))
-        targets = random.choice((nodes, [random.choice(nodes)]))
+        targets = targets or random.choice((nodes, [random.choice(nodes)]))
         gap_ms, delay_ms, rules = random.choice(_GAPS_MS), 0, []
         names = random.choices(list(mix), list(mix.values()), k=size)
         for name in names:
@@ -111,13 +112,13 @@ class RequestGenerator:
                 mix = self._choose_mix()
         return scenario
 
-    def add_requests(self, scenario: Scenario, at: Match) -> Scenario:
+    def add_requests(self, scenario: Scenario, at: Match, nodes: Sequence[int] | None = None) -> Scenario:
         """Return `scenario` with a short burst at `at`, often of the templates that it already has."""
         used = [request.request for request in map(get_request, scenario.rules) if request]
         mix = dict.fromkeys((name for name in used if name in self._weights), 1)
         if not mix or self._random.random() < tuning.EVEN_PROBABILITY:
             mix = self._choose_mix()
-        return self._add_burst(scenario, at, mix, self._pin_variables(), self._random.randint(1, 4))
+        return self._add_burst(scenario, at, mix, self._pin_variables(), self._random.randint(1, 4), nodes)
 
     def mutate_request(self, scenario: Scenario) -> Scenario:
         """Change one request's values, template, node or time, repeat it, or add others beside it."""

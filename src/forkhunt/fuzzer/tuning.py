@@ -34,6 +34,9 @@ SMALL_NODE_COUNT_WEIGHTS: Final = {4: 3, 5: 3, 6: 1, 7: 2}
 MUTATION_PROBABILITY: Final = 0.1
 # A rolling restart of more nodes would take most of a unit.
 MAX_ROLLING_NODE_COUNT: Final = 7
+# The share of a daemon's series that extend a parent approaches the first, and is half that at the second.
+GUIDED_SERIES_SHARE: Final = 0.6
+HALF_SHARE_PARENT_COUNT: Final = 20
 # Beyond this many rules, a mutant loses some instead of gaining more.
 MUTANT_RULE_LIMIT: Final = 150
 # Enough scenarios to try most of a plug-in's schedules, for a fraction of a work unit.

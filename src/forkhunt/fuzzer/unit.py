@@ -4,6 +4,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.fuzzer.code_corpus import CodeCorpus
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.run_costs import compute_run_limit
@@ -41,6 +42,7 @@ class SearchUnit:
         self.is_guided = request.options.strategy == "guided"
         sources = structs.astuple(request.options.feedback)
         self.feedback = FeedbackSources(*(is_enabled and self.is_guided for is_enabled in sources))
+        self.code_corpus = CodeCorpus(self.simulator, self.corpus, request.options)
         self.audit_sample: AuditSample | None = None
         # The least work that an event took in any run, which is how slow the builds are. 0 before the first.
         self.work_per_event = 0.0

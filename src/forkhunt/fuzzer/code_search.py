@@ -1,0 +1,163 @@
+"""Extends a daemon's scenario with a fault or request at the moment at which a node runs rare code.
+
+That is often within a recovery, a catch-up or a maintenance operation. The rules select the node's events or
+a time, and never an address, so that they also apply to other builds (journal/decisions/daemon-feedback.md).
+"""
+
+from collections.abc import Callable
+from random import Random
+from typing import Final
+
+from msgspec import structs
+
+from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.code_corpus import CodeCorpus, is_extensible
+from forkhunt.fuzzer.event_faults import ROUND_MS, EventFaultGenerator, choose_event, create_match
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.request_generator import RequestGenerator
+from forkhunt.model.events import CodeStep, DaemonEvent
+from forkhunt.model.groups import sort_nodes
+from forkhunt.model.protocol import Protocol
+from forkhunt.model.scenario import Delay, Hold, Match, Partition, Pause, Rule, Scenario
+from forkhunt.simulator.result import RunResult
+
+# The run of a parent shows its events, and costs as much as an extension.
+_EXTENSION_COUNT: Final = 8
+# The work that a step starts can go on for a few latencies.
+_ACTIVITY_MS: Final = ROUND_MS // 8
+# From a lost heartbeat to the timeouts after which a daemon gives up a transfer.
+_OUTAGE_WEIGHTS: Final = {ROUND_MS // 4: 3, ROUND_MS: 5, 3 * ROUND_MS: 5, 8 * ROUND_MS: 2, 24 * ROUND_MS: 1}
+
+
+def cut_scenario(scenario: Scenario, result: RunResult, end_ms: int) -> tuple[Scenario, RunResult]:
+    """Return `scenario` with only the rules that started by `end_ms` in `result`, and that result for it."""
+    times = {
+        index: time_ms for index, time_ms in sorted(result.rule_start_times.items()) if time_ms <= end_ms
+    }
+    height = max((event.height for event in result.events if event.time_ms <= end_ms), default=1)
+    rules = tuple(scenario.rules[index] for index in times)
+    return (
+        structs.replace(scenario, rules=rules, heights=min(scenario.heights, height + 1)),
+        result._replace(rule_start_times=dict(enumerate(times.values()))),
+    )
+
+
+class StepFaultGenerator(EventFaultGenerator):
+    """Places every fault at `step`, which is one of `result`."""
+
+    def __init__(
+        self, random: Random, protocol: Protocol, scenario: Scenario, result: RunResult, step: CodeStep
+    ) -> None:
+        super().__init__(random, protocol, scenario, result)
+        self._step = step
+        self._others = sort_nodes(set(range(len(scenario.clients))) - {step.node})
+
+    def _choose_late_event(self) -> DaemonEvent:
+        random, step = self._random, self._step
+        end_ms = step.time_ms + random.choice((0, _ACTIVITY_MS))
+        events = [
+            event
+            for event in self._events
+            if event.node == step.node and step.time_ms <= event.time_ms <= end_ms
+        ]
+        if events and random.random() >= tuning.OCCASIONAL_PROBABILITY:
+            return choose_event(random, events)
+        return self._create_moment(random.randint(step.time_ms, end_ms) + random.randrange(2))
+
+    def _choose_change_event(self) -> DaemonEvent:
+        return self._choose_late_event()
+
+    def _create_moment(self, time_ms: int) -> DaemonEvent:
+        time_ms, step = max(1, time_ms), self._step
+        height = max((event.height for event in self._events if event.time_ms <= time_ms), default=1)
+        return DaemonEvent(time_ms, step.node, step.restart_count, False, "", "", height, 0)
+
+    def _draw_outage_ms(self) -> int:
+        [duration_ms] = self._random.choices(list(_OUTAGE_WEIGHTS), list(_OUTAGE_WEIGHTS.values()))
+        return self._random.randint(duration_ms // 2, duration_ms)
+
+    def _add_rules(self, event: DaemonEvent, *rules: Rule) -> Scenario:
+        return self._finish(event._replace(height=event.height + 1), (*self._scenario.rules, *rules))
+
+    def add_other_crash(self) -> Scenario:
+        """Crash a peer of the node, which can be the source of its data, or all others, or all."""
+        random, event = self._random, self._choose_late_event()
+        peers = (random.choice(self._others or (event.node,)),)
+        nodes = random.choice((peers, peers, self._others or peers, sort_nodes({*self._others, event.node})))
+        at, down_ms = Match(time_ms=event.time_ms + 1), random.choice((1, self._draw_outage_ms()))
+        return self._add_rules(event, self._create_crash(at, nodes, down_ms))
+
+    def add_interruption(self) -> Scenario:
+        """Cut the node or a peer off, freeze it, or keep back what one link carries."""
+        random, event = self._random, self._choose_late_event()
+        peer, duration_ms = random.choice(self._others or (event.node,)), self._draw_outage_ms()
+        at, nodes = create_match(self._events, event), (random.choice((event.node, event.node, peer)),)
+        sender, receiver = random.choice(((peer, event.node), (event.node, peer)))
+        link = Match(senders=(sender,), time_ms=event.time_ms)
+        rules = (
+            Partition(at=at, nodes=nodes, duration_ms=duration_ms),
+            Partition(at=at, nodes=nodes, duration_ms=duration_ms, direction="inbound"),
+            Partition(at=at, nodes=nodes, duration_ms=duration_ms, direction="outbound"),
+            Pause(at=at, nodes=nodes, duration_ms=duration_ms),
+            Hold(at=link, receivers=(receiver,), duration_ms=duration_ms),
+            Delay(at=link, receivers=(receiver,), duration_ms=2 * duration_ms, delay_ms=duration_ms // 2),
+        )
+        return self._add_rules(event, random.choice(rules))
+
+    def add_concurrent_requests(self, generator: RequestGenerator) -> Scenario:
+        """Send requests just before the step, so that they overlap its work, or precede it."""
+        lead_ms = self._random.choice((0, 1, self._random.randint(0, _ACTIVITY_MS), _ACTIVITY_MS))
+        event = self._create_moment(self._step.time_ms - lead_ms)
+        nodes = self._random.choice(((event.node,), None))
+        scenario = self._finish(event, self._scenario.rules)
+        return generator.add_requests(scenario, Match(time_ms=event.time_ms), nodes)
+
+
+class CodeSearch:
+    """Runs a parent of `corpus`, and then a series of its extensions."""
+
+    def __init__(self, generator: Generator, corpus: CodeCorpus) -> None:
+        self._generator, self._random, self._corpus = generator, generator.random, corpus
+        self._parent: tuple[Scenario, RunResult] | None = None
+        self._remaining_count = 0
+
+    @property
+    def has_extensions(self) -> bool:
+        """Whether the current series goes on."""
+        return self._parent is not None and self._remaining_count > 0
+
+    def start_series(self) -> Scenario:
+        """Return a parent. The corpus must have one."""
+        self._parent, self._remaining_count = None, _EXTENSION_COUNT
+        return self._corpus.choose_parent(self._random)
+
+    def add_run(self, scenario: Scenario, result: RunResult, *, is_new: bool) -> None:
+        """Often continue from a run that `is_new` to the corpus, and sometimes from any."""
+        probability = tuning.USUAL_PROBABILITY if is_new else tuning.OCCASIONAL_PROBABILITY
+        is_parent = result.code_steps and is_extensible(result)
+        if is_parent and (self._parent is None or self._random.random() < probability):
+            self._parent = scenario, result
+
+    def generate_extension(self) -> Scenario:
+        """Return the next scenario of the current series."""
+        assert self._parent is not None
+        random, requests, (scenario, result) = self._random, self._generator.requests, self._parent
+        self._remaining_count -= 1
+        if requests.has_requests and random.random() < tuning.RARE_PROBABILITY * 2:
+            return requests.mutate_request(scenario)
+        # A twin is no node that a fault can name.
+        steps = [step for step in result.code_steps if step.node < len(scenario.clients)]
+        [step] = random.choices(steps, self._corpus.weigh_steps(steps))
+        # Later rules select events that the new fault shifts or removes, and a shorter run is cheaper.
+        if random.random() < tuning.USUAL_PROBABILITY:
+            scenario, result = cut_scenario(scenario, result, step.time_ms + _ACTIVITY_MS)
+        faults = StepFaultGenerator(random, self._generator.protocol, scenario, result, step)
+        is_cluster = len(scenario.clients) > 1
+        moves: dict[Callable[[], Scenario], int] = {
+            faults.add_crash: 5,
+            faults.add_other_crash: 2 * is_cluster,
+            faults.add_interruption: 4 * is_cluster,
+            faults.add_quorum_change: 2 * is_cluster,
+            lambda: faults.add_concurrent_requests(requests): 4 * requests.has_requests,
+        }
+        return random.choices(list(moves), list(moves.values()))[0]()
