@@ -10,7 +10,7 @@ Each of those gets a trial of its own, which ends once the bug is saved.
 import argparse
 import os
 import shutil
-import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final
 
@@ -24,6 +24,7 @@ from benchmarks.score.real.reporting import format_real_table, format_real_trial
 from benchmarks.score.real.trial import RealTrial, TrialSettings, run_trial
 from benchmarks.score.reporting import format_table, format_trial
 from benchmarks.score.scoring import TrialScore, score_trial
+from benchmarks.score.settings import add_search_settings
 
 # Leaves time for start-up, the servers and the last triage, since all CPU counts.
 _DURATION_SHARE: Final = 0.93
@@ -35,6 +36,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--core-hours", type=float, default=2, help="of a trial; a draw gets a quarter")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
+    parser.add_argument("--parallel-trials", type=int, default=1, help="of real bugs, each with --jobs")
     parser.add_argument("--bugs", nargs="+", metavar="NAME", help="only these real bugs")
     parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
     parser.add_argument("--search", default="", metavar="TOML", help="search settings: 'stages.lift = 0'")
@@ -57,36 +59,38 @@ def _run_trial(builds: SetBuilds, seed: int, directory: Path, arguments: argpars
     duration_s = int(_DURATION_SHARE * core_seconds / arguments.jobs)
     options = "--jobs", arguments.jobs, "--duration", f"{duration_s}s", "--seed", seed
     shutil.rmtree(directory, ignore_errors=True)
-    campaign_path = builds.get_campaign_path(builds.bug_set.bugs)
-    if arguments.search:
-        settings = f"{campaign_path.read_text()}\n[search]\n{arguments.search}\n"
-        campaign_path = campaign_path.with_stem(f"campaign-{zlib.crc32(settings.encode())}")
-        campaign_path.write_text(settings)
+    campaign_path = add_search_settings(builds.get_campaign_path(builds.bug_set.bugs), arguments.search)
     report = run_campaign(campaign_path, directory, *options, executable=arguments.forkhunt)
     return score_trial(builds, seed, duration_s, report, directory, arguments.jobs)
 
 
 def _score_real_bugs(bugs: list[RealBug], arguments: argparse.Namespace) -> None:
-    if arguments.search or arguments.keep_unpatched:
-        raise SystemExit("--search and --keep-unpatched apply only to sets of planted bugs")
+    if arguments.keep_unpatched:
+        raise SystemExit("--keep-unpatched applies only to sets of planted bugs")
     if unknown := set(arguments.bugs or ()) - {bug.name for bug in bugs}:
         raise SystemExit(f"unknown bug {min(unknown)!r}; expected {', '.join(bug.name for bug in bugs)}")
     budget_s = arguments.core_hours * 3600
-    settings = TrialSettings(arguments.builds_dir, budget_s, arguments.jobs, arguments.forkhunt)
-    trials = []
-    for bug in bugs:
-        if arguments.bugs and bug.name not in arguments.bugs:
-            continue
-        if "build" in arguments.steps:
-            bug.build_releases(arguments.builds_dir)
-        for seed in arguments.seeds:
-            score_path = arguments.output_dir / f"{bug.name}-{seed}.json"
-            if "run" in arguments.steps:
-                trial = run_trial(bug, seed, score_path.with_suffix(""), settings)
-                score_path.write_bytes(msgspec.json.encode(trial))
-            if "print" in arguments.steps:
-                trials.append(msgspec.json.decode(score_path.read_bytes(), type=RealTrial))
-                print(format_real_trial(trials[-1]), flush=True)
+    settings = TrialSettings(
+        arguments.builds_dir, budget_s, arguments.jobs, arguments.forkhunt, arguments.search
+    )
+    bugs = [bug for bug in bugs if not arguments.bugs or bug.name in arguments.bugs]
+    for bug in bugs if "build" in arguments.steps else ():
+        bug.build_releases(arguments.builds_dir)
+
+    def score_bug(bug: RealBug, seed: int) -> RealTrial | None:
+        score_path = arguments.output_dir / f"{bug.name}-{seed}.json"
+        if "run" in arguments.steps:
+            trial = run_trial(bug, seed, score_path.with_suffix(""), settings)
+            score_path.write_bytes(msgspec.json.encode(trial))
+        if "print" not in arguments.steps:
+            return None
+        trial = msgspec.json.decode(score_path.read_bytes(), type=RealTrial)
+        print(format_real_trial(trial), flush=True)
+        return trial
+
+    with ThreadPoolExecutor(arguments.parallel_trials) as pool:
+        futures = [pool.submit(score_bug, bug, seed) for seed in arguments.seeds for bug in bugs]
+    trials = [trial for future in futures if (trial := future.result())]
     if trials:
         print(f"\n{format_real_table(trials)}\n")
 

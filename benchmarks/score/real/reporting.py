@@ -21,6 +21,8 @@ def format_real_trial(trial: RealTrial) -> str:
             f"{step} in {trial.cpu_seconds:.0f} core-s and {trial.scenario_count} scenarios; "
             f"findings and blocking reports: {items or 'none'}"
         )
+    if total_s := sum(trial.task_cpu_seconds.values()):
+        outcome += f"; {trial.task_cpu_seconds.get('explore', 0) / total_s:.0%} of the CPU in the search"
     return f"{trial.name:24} seed {trial.seed}: {outcome}"
 
 

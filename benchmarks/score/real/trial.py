@@ -18,6 +18,7 @@ from msgspec import Struct
 from benchmarks.score.bug_sets import get_short_name
 from benchmarks.score.real.attribution import Attribution, attribute_form
 from benchmarks.score.real.bugs import Kind, RealBug
+from benchmarks.score.settings import add_search_settings
 from benchmarks.score.stored_hits import read_stored_hits
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import CONFIG_NAME, Cluster
@@ -31,12 +32,16 @@ _MAX_ATTRIBUTED_HITS: Final = 10
 
 
 class TrialSettings(NamedTuple):
-    """`executable` is another checkout's `forkhunt`, which runs the campaign instead of this one."""
+    """`executable` is another checkout's `forkhunt`, which runs the campaign instead of this one.
+
+    `search` has further settings of the campaign, in TOML.
+    """
 
     builds_directory: Path
     budget_s: float
     job_count: int
     executable: Path | None = None
+    search: str = ""
 
 
 class Form(NamedTuple):
@@ -71,6 +76,8 @@ class RealTrial(Struct):
     scenario_count: int
     forms: list[FormScore]
     is_hit: bool = False
+    # By kind of completed task.
+    task_cpu_seconds: dict[str, float] = {}
 
     def get_saved_form(self) -> FormScore | None:
         """Return the first form that shows the bug."""
@@ -127,10 +134,12 @@ def has_stored_hit(bug: RealBug, builds_directory: Path, directory: Path) -> boo
 
 def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings) -> RealTrial:
     """Run a campaign in `directory`. Its whole CPU time counts, and that of the attribution does not."""
-    campaign_path = bug.get_campaign_path(settings.builds_directory, "affected")
+    campaign_path = add_search_settings(
+        bug.get_campaign_path(settings.builds_directory, "affected"), settings.search
+    )
     attributions: dict[bytes, Future[Attribution]] = {}
     listed: dict[Form, float] = {}
-    cpu_seconds, scenario_count, client = 0.0, 0, None
+    cpu_seconds, scenario_count, client, task_seconds = 0.0, 0, None, {}
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
         with _start_campaign(campaign_path, directory, seed, settings) as process:
             while not any(item.done() and item.result() == "saved" for item in attributions.values()):
@@ -143,7 +152,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
                 try:
                     client = client or ClusterClient(Cluster(directory), "admin")
                     for status in client.list_campaigns():
-                        scenario_count = status.statistics.scenario_count
+                        scenario_count, task_seconds = status.statistics.scenario_count, status.cpu_seconds
                         forms += _list_forms(client, status.id)
                 except UnavailableError:
                     client = None  # A cluster that is starting can still change its ports.
@@ -167,7 +176,15 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
             )
             for form, listed_at in listed.items()
         ]
-        trial = RealTrial(bug.name, bug.details.kind, seed, cpu_seconds, scenario_count, scores)
+        trial = RealTrial(
+            bug.name,
+            bug.details.kind,
+            seed,
+            cpu_seconds,
+            scenario_count,
+            scores,
+            task_cpu_seconds=task_seconds,
+        )
         if scenario_count and trial.get_saved_form() is None:
             trial.is_hit = pool.submit(has_stored_hit, bug, settings.builds_directory, directory).result()
     return trial
