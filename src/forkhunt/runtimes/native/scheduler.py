@@ -38,12 +38,15 @@ def _list_quantiles(mean: int) -> list[int]:
 _TIME_SLICE_TABLES: Final = [_list_quantiles(mean) for mean in _MEAN_TIME_SLICES]
 
 WaitQueue = list["Thread"]
+# Attempts a system call, and returns its result, or None if it must block. It is a bound method or a
+# `partial`, which a snapshot copies with its arguments and its progress. A closure cannot be copied.
+PendingCall = Callable[[], int | None]
 
 
 class Wait(Struct, frozen=True):
-    """A blocked call. `attempt` returns its result, or None if it must block again."""
+    """A blocked call."""
 
-    attempt: Callable[[], int | None] | None
+    attempt: PendingCall | None
     queues: Sequence[WaitQueue]
     deadline_ns: int | None
     timeout_result: int
@@ -90,6 +93,15 @@ class Thread:
         if wait.deadline_ns is not None:
             del self.scheduler.deadlines[self.wake]
         self.scheduler.runnable.append(self)
+
+
+class _Alarm:
+    def __init__(self, deadlines: dict[Callable[[], None], int], callback: Callable[[], None]) -> None:
+        self._deadlines, self._callback = deadlines, callback
+
+    def __call__(self) -> None:
+        del self._deadlines[self]
+        self._callback()
 
 
 class ThreadScheduler:
@@ -144,6 +156,10 @@ class ThreadScheduler:
         """Set the monotonic clock, and the wall clock relative to it."""
         self._words[CLOCK_NS], self._words[WALL_OFFSET_NS] = monotonic_ns, wall_offset_ns
 
+    def call_later(self, delay_ns: int, callback: Callable[[], None]) -> None:
+        """Run `callback` once, after `delay_ns`."""
+        self.deadlines[_Alarm(self.deadlines, callback)] = self.get_time() + delay_ns
+
     def has_work(self, horizon_ns: int) -> bool:
         """Test whether a thread is runnable, or a deadline expires up to `horizon_ns`."""
         return bool(self.runnable) or min(self.deadlines.values(), default=horizon_ns + 1) <= horizon_ns
@@ -158,7 +174,7 @@ class ThreadScheduler:
 
     def block(
         self,
-        attempt: Callable[[], int | None] | None,
+        attempt: PendingCall | None,
         queues: Sequence[WaitQueue] = (),
         deadline_ns: int | None = None,
         timeout_result: int = 0,

@@ -5,7 +5,7 @@ import posixpath
 import stat
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
-from itertools import count
+from functools import partial
 from typing import Final
 
 from forkhunt.model.revision import CURRENT_REVISION, Revision
@@ -33,7 +33,7 @@ class Volume(ABC):
         self._is_in_setup = False
         # The monotonic clock at the current step.
         self.time_ms = 0
-        self._initial_inodes = count(_FIRST_INITIAL_INODE)
+        self._initial_inode_count = 0
         self.revision: Revision = CURRENT_REVISION
         # Unless 0, it replaces the latency that a process draws.
         self.sync_latency_ns = 0
@@ -77,28 +77,32 @@ class Volume(ABC):
         self.sync_all()
         self._is_in_setup = False
 
-    def start_sync(self, sync: Callable[[], None]) -> Callable[[], None]:
-        """Return the function that ends a sync which starts now. It calls `sync`."""
+    def start_sync(self, sync: Callable[[], None]) -> Callable[[], int]:
+        """Return the function that ends a sync which starts now. It calls `sync`, and returns 0."""
         start_count = self._operation_count if self.revision >= Revision.EXACT_SYNCS else None
+        return partial(self._end_sync, sync, start_count)
 
-        def end_sync() -> None:
-            self._sync_start_count = start_count
-            try:
-                sync()
-            finally:
-                self._sync_start_count = None
-
-        return end_sync
+    def _end_sync(self, sync: Callable[[], None], start_count: int | None) -> int:
+        self._sync_start_count = start_count
+        try:
+            sync()
+        finally:
+            self._sync_start_count = None
+        return 0
 
     def add_disk(self, path: str) -> None:
         """Mount another, empty disk at `path`."""
         self.add_initial_directory(path).disk = self.disk_count
         self.disk_count += 1
 
+    def _allocate_initial_inode(self) -> int:
+        self._initial_inode_count += 1
+        return _FIRST_INITIAL_INODE + self._initial_inode_count - 1
+
     def add_initial_file(self, path: str, file: File) -> None:
         """Put `file` at the absolute `path`, as if it had been installed before the first start."""
         parent, name = posixpath.split(posixpath.normpath("/" + path.lstrip("/")))
-        file.inode = file.inode or file.number or next(self._initial_inodes)
+        file.inode = file.inode or file.number or self._allocate_initial_inode()
         directory = self.add_initial_directory(parent)
         file.disk = directory.disk
         HardLink(file, directory, name).attach()
@@ -110,7 +114,7 @@ class Volume(ABC):
             child = directory.entries[name].file if name in directory.entries else None
             if not isinstance(child, Directory):
                 child = Directory()
-                child.inode, child.disk = next(self._initial_inodes), directory.disk
+                child.inode, child.disk = self._allocate_initial_inode(), directory.disk
                 HardLink(child, directory, name).attach()
             directory = child
         return directory

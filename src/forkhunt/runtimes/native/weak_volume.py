@@ -280,7 +280,7 @@ class WeakVolume(Volume):
         self._copy_creation(file)
         self._sync_log(self._journal)
 
-    def start_sync(self, sync: Callable[[], None]) -> Callable[[], None]:
+    def start_sync(self, sync: Callable[[], None]) -> Callable[[], int]:
         self._operation_count = len(self.outbox.changed_files)
         return super().start_sync(sync)
 

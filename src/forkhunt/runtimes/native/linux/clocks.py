@@ -2,6 +2,7 @@
 
 import errno
 import os
+from functools import partial
 from select import POLLIN, POLLOUT
 from typing import Final
 
@@ -154,16 +155,17 @@ class Clocks:
         self, clock: int, flags: int, address: int, remaining_address: int, *_: int
     ) -> None:
         deadline_ns = self._get_deadline(clock, flags, read_timespec(self._sandbox, address))
-
-        def store_remaining_time() -> None:
-            remaining_ns = deadline_ns - self._scheduler.get_time()
-            if remaining_ns >= 0 and not flags & _ABSOLUTE_TIME:
-                self._sandbox.write_words(remaining_address, *divmod(remaining_ns, SECOND_NS))
-
+        attempt = None
+        if remaining_address and not flags & _ABSOLUTE_TIME:
+            attempt = partial(self._store_remaining_time, remaining_address, deadline_ns)
         follows_wall_clock = bool(flags & _ABSOLUTE_TIME) and _is_wall_clock(clock)
         self._scheduler.block(
-            store_remaining_time, (), deadline_ns + _TIMER_SLACK_NS, follows_wall_clock=follows_wall_clock
+            attempt, (), deadline_ns + _TIMER_SLACK_NS, follows_wall_clock=follows_wall_clock
         )
+
+    def _store_remaining_time(self, address: int, deadline_ns: int) -> None:
+        if (remaining_ns := deadline_ns - self._scheduler.get_time()) >= 0:
+            self._sandbox.write_words(address, *divmod(remaining_ns, SECOND_NS))
 
     def sys_nanosleep(self, address: int, remaining_address: int, *_: int) -> None:
         self.sys_clock_nanosleep(1, 0, address, remaining_address)

@@ -5,6 +5,7 @@ import os
 import stat
 import struct
 from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from forkhunt.runtimes.native.disk_file import DiskFile
@@ -143,15 +144,17 @@ class FileSystem:
             return -errno.EBADF
         if target.flags & os.O_APPEND:
             return -errno.EINVAL
-
-        def attempt() -> int | None:
-            offset = self._get_offset(source, address)
-            data = source.file.read(offset, limit_size(size))
-            written_size = target.write(data) if data else 0
-            self._set_offset(source, address, offset + (written_size or 0))
-            return written_size
-
+        attempt = partial(self._send_file_part, source, target, address, size)
         return self._transfers.complete(target, attempt, target.send_timeout_ns)
+
+    def _send_file_part(
+        self, source: OpenFile, target: FileDescription, address: int, size: int
+    ) -> int | None:
+        offset = self._get_offset(source, address)
+        data = source.file.read(offset, limit_size(size))
+        written_size = target.write(data) if data else 0
+        self._set_offset(source, address, offset + (written_size or 0))
+        return written_size
 
     def sys_lseek(self, number: int, offset: int, whence: int, *_: int) -> int:
         description, whence = self._get_file(number), to_int32(whence)
@@ -184,12 +187,7 @@ class FileSystem:
         return 0
 
     def _run_sync(self, sync: Callable[[], None], has_latency: bool) -> int | None:
-        end_sync = self._volume.start_sync(sync)
-
-        def finish() -> int:
-            end_sync()
-            return 0
-
+        finish = self._volume.start_sync(sync)
         if not self._sync_latency_ns or not has_latency:
             return finish()
         self._scheduler.block(finish, (), self._scheduler.get_time() + self._sync_latency_ns)
@@ -198,8 +196,8 @@ class FileSystem:
     def _sync_file(self, number: int, is_data_only: bool) -> int | None:
         file = self._get_file(number, error_code=errno.EINVAL).file
         if isinstance(file, Directory):
-            return self._run_sync(lambda: self._volume.sync_directory(file), file.has_unsynced_records)
-        return self._run_sync(lambda: file.sync(is_data_only), isinstance(file, DiskFile))
+            return self._run_sync(partial(self._volume.sync_directory, file), file.has_unsynced_records)
+        return self._run_sync(partial(file.sync, is_data_only), isinstance(file, DiskFile))
 
     def sys_fsync(self, number: int, *_: int) -> int | None:
         return self._sync_file(number, is_data_only=False)
@@ -214,7 +212,7 @@ class FileSystem:
         description = self._descriptors.get(number)
         if not isinstance(description, OpenFile):
             return 0
-        return self._run_sync(lambda: self._volume.sync_all(description.file.disk), has_latency=True)
+        return self._run_sync(partial(self._volume.sync_all, description.file.disk), has_latency=True)
 
     def sys_sync_file_range(self, number: int, *_: int) -> int:
         # It flushes neither metadata nor the disk's cache, so it makes nothing durable.

@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import struct
+from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
@@ -43,6 +44,14 @@ def _release_range(file: File, released: Lock) -> None:
     file.set_locks(locks)
 
 
+def _try_lock(file: File, lock: Lock, may_block: bool) -> int | None:
+    if _find_conflict(file, lock) is not None:
+        return None if may_block else -errno.EAGAIN
+    _release_range(file, lock)
+    file.locks.append(lock)
+    return 0
+
+
 class Locks:
     """Takes `fcntl` from `transfers`, and passes on its other commands."""
 
@@ -55,13 +64,7 @@ class Locks:
         self._transfers = transfers
 
     def _acquire(self, file: File, lock: Lock, may_block: bool) -> int | None:
-        def attempt() -> int | None:
-            if _find_conflict(file, lock) is not None:
-                return None if may_block else -errno.EAGAIN
-            _release_range(file, lock)
-            file.locks.append(lock)
-            return 0
-
+        attempt = partial(_try_lock, file, lock, may_block)
         if (result := attempt()) is None:
             self._scheduler.block(attempt, (file.lock_waiters,), is_restartable=True)
         return result

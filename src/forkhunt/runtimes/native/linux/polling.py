@@ -4,10 +4,9 @@ import contextlib
 import errno
 import os
 import struct
-from collections.abc import Callable
 from functools import partial
 from select import EPOLLET, EPOLLONESHOT, POLLERR, POLLHUP, POLLIN, POLLNVAL, POLLOUT
-from typing import Final
+from typing import Final, NamedTuple
 
 from forkhunt.runtimes.native.errors import DeniedCallError, SystemCallError
 from forkhunt.runtimes.native.linux.arguments import read_timespec, to_int32
@@ -19,7 +18,13 @@ from forkhunt.runtimes.native.linux.descriptions import (
 )
 from forkhunt.runtimes.native.linux.files import OpenFile
 from forkhunt.runtimes.native.sandbox import Sandbox
-from forkhunt.runtimes.native.scheduler import MILLISECOND_NS, SECOND_NS, ThreadScheduler, WaitQueue
+from forkhunt.runtimes.native.scheduler import (
+    MILLISECOND_NS,
+    SECOND_NS,
+    PendingCall,
+    ThreadScheduler,
+    WaitQueue,
+)
 
 _EPOLL_EVENT: Final = struct.Struct("<IQ")
 _POLL_ENTRY: Final = struct.Struct("<ihh")
@@ -28,6 +33,14 @@ _ADD, _DELETE, _MODIFY = 1, 2, 3
 _ALWAYS_REPORTED: Final = POLLERR | POLLHUP
 # What makes a descriptor ready in each of select's three sets.
 _SELECT_EVENTS: Final = (POLLIN | _ALWAYS_REPORTED, POLLOUT | POLLERR, 0)
+
+
+class _SelectTimeout(NamedTuple):
+    """The time until `end_ns` is stored at `address`, in seconds and units of `unit_ns`."""
+
+    address: int
+    end_ns: int
+    unit_ns: int
 
 
 class Epoll(FileDescription):
@@ -71,9 +84,7 @@ class Polling:
         self._scheduler = scheduler
         self._descriptors = descriptors
 
-    def _wait(
-        self, attempt: Callable[[], int | None], queues: list[WaitQueue], timeout_ns: int | None
-    ) -> int | None:
+    def _wait(self, attempt: PendingCall, queues: list[WaitQueue], timeout_ns: int | None) -> int | None:
         count = attempt()
         if count is not None or timeout_ns == 0:
             return count or 0
@@ -151,19 +162,18 @@ class Polling:
             return -errno.EINVAL
         entries = list(_POLL_ENTRY.iter_unpack(self._sandbox.read(address, count * _POLL_ENTRY.size)))
         descriptions = self._descriptors.entries
-
-        def get_result(number: int, mask: int) -> int:
-            if number not in descriptions:
-                return 0 if number < 0 else POLLNVAL
-            return descriptions[number].get_events() & (mask | _ALWAYS_REPORTED)
-
-        def attempt() -> int | None:
-            results = [(number, mask, get_result(number, mask)) for number, mask, _ in entries]
-            self._sandbox.write(address, b"".join(_POLL_ENTRY.pack(*result) for result in results))
-            return sum(1 for *_, events in results if events) or None
-
         queues = [descriptions[number].waiters for number, *_ in entries if number in descriptions]
-        return self._wait(attempt, queues, timeout_ns)
+        return self._wait(partial(self._store_poll_results, address, entries), queues, timeout_ns)
+
+    def _get_poll_result(self, number: int, mask: int) -> int:
+        if (description := self._descriptors.entries.get(number)) is None:
+            return 0 if number < 0 else POLLNVAL
+        return description.get_events() & (mask | _ALWAYS_REPORTED)
+
+    def _store_poll_results(self, address: int, entries: list[tuple[int, int, int]]) -> int | None:
+        results = [(number, mask, self._get_poll_result(number, mask)) for number, mask, _ in entries]
+        self._sandbox.write(address, b"".join(_POLL_ENTRY.pack(*result) for result in results))
+        return sum(1 for *_, events in results if events) or None
 
     def sys_poll(self, address: int, count: int, timeout_ms: int, *_: int) -> int | None:
         return self._poll(address, count, _convert_milliseconds(timeout_ms))
@@ -192,23 +202,26 @@ class Polling:
                     number: self._descriptors.get(number) for number in range(count) if bits >> number & 1
                 }
                 sets.append((address, mask, members))
-
-        def attempt() -> int | None:
-            ready_count = 0
-            for address, mask, members in sets:
-                ready = [number for number, member in members.items() if member.get_events() & mask]
-                self._sandbox.write(address, sum(1 << number for number in ready).to_bytes(size, "little"))
-                ready_count += len(ready)
-            if timeout_ns:
-                seconds, remainder_ns = divmod(
-                    max(0, start_ns + timeout_ns - self._scheduler.get_time()), SECOND_NS
-                )
-                with contextlib.suppress(SystemCallError):  # The timeout can be in read-only memory.
-                    self._sandbox.write_words(timeout_address, seconds, remainder_ns // unit_ns)
-            return ready_count or None
-
+        timeout = _SelectTimeout(timeout_address, start_ns + timeout_ns, unit_ns) if timeout_ns else None
         queues = [member.waiters for *_, members in sets for member in members.values()]
-        return self._wait(attempt, queues, timeout_ns)
+        return self._wait(partial(self._store_select_results, sets, size, timeout), queues, timeout_ns)
+
+    def _store_select_results(
+        self,
+        sets: list[tuple[int, int, dict[int, FileDescription]]],
+        size: int,
+        timeout: _SelectTimeout | None,
+    ) -> int | None:
+        ready_count = 0
+        for address, mask, members in sets:
+            ready = [number for number, member in members.items() if member.get_events() & mask]
+            self._sandbox.write(address, sum(1 << number for number in ready).to_bytes(size, "little"))
+            ready_count += len(ready)
+        if timeout is not None:
+            seconds, remainder_ns = divmod(max(0, timeout.end_ns - self._scheduler.get_time()), SECOND_NS)
+            with contextlib.suppress(SystemCallError):  # The timeout can be in read-only memory.
+                self._sandbox.write_words(timeout.address, seconds, remainder_ns // timeout.unit_ns)
+        return ready_count or None
 
     def sys_select(
         self, count: int, reads: int, writes: int, errors: int, timeout: int, _: int

@@ -3,6 +3,7 @@
 import errno
 import signal
 import struct
+from functools import partial
 from typing import Final, NamedTuple
 
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError, SignalError, SystemCallError
@@ -135,17 +136,16 @@ class Signals:
         if timeout:
             raise DeniedCallError("a timeout")
         (mask,) = self._sandbox.read_words(address, 1)
-        thread = self._scheduler.current
-
-        def attempt() -> int | None:
-            if not (number := _get_lowest_signal(thread.pending_signals & mask)):
-                return None
-            thread.pending_signals &= ~_get_bit(number)
-            self._sandbox.write_words(info_address, number, _SI_TKILL, PROCESS_ID)
-            return number
-
+        attempt = partial(self._accept_signal, self._scheduler.current, mask, info_address)
         if (number := attempt()) is None:
             self._scheduler.block(attempt)
+        return number
+
+    def _accept_signal(self, thread: Thread, mask: int, info_address: int) -> int | None:
+        if not (number := _get_lowest_signal(thread.pending_signals & mask)):
+            return None
+        thread.pending_signals &= ~_get_bit(number)
+        self._sandbox.write_words(info_address, number, _SI_TKILL, PROCESS_ID)
         return number
 
     def restarts_calls(self, thread: Thread) -> bool:

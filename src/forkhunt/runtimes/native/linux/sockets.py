@@ -7,8 +7,11 @@ import struct
 import typing
 from collections import deque
 from collections.abc import Mapping
+from functools import partial
 from select import POLLERR, POLLHUP, POLLIN, POLLOUT
 from typing import Final
+
+from msgspec import Struct
 
 from forkhunt.model.daemon import Address
 from forkhunt.runtimes.native.errors import SystemCallError
@@ -298,6 +301,24 @@ class DatagramSocket(Socket):
         return len(data)
 
 
+class _PendingReceive(Struct, eq=False):
+    target: Socket
+    vectors: Vectors
+    flags: int
+    waits_for_all: bool
+    name_address: int
+    length_address: int
+    flags_address: int
+    received_size: int = 0
+
+    def get_transferred_size(self) -> int:
+        return self.received_size
+
+
+def _get_connect_result(target: Socket) -> int | None:
+    return None if target.is_connecting else -target.take_error()
+
+
 class Sockets:
     """Options other than the timeouts and `_DEFAULT_OPTIONS` are ignored, and a backlog has no limit."""
 
@@ -380,17 +401,19 @@ class Sockets:
         backlog = listener.backlog
         if backlog is None:
             return -errno.EINVAL
-
-        def attempt() -> int | None:
-            if not backlog:
-                return -errno.EINVAL if listener.is_input_closed else None
-            self._store_address(backlog[0].encode_remote_address(), address, length_address)
-            backlog[0].flags = get_creation_flags(flags)
-            accepted_number = self._descriptors.add(backlog[0])
-            backlog.popleft()
-            return accepted_number
-
+        attempt = partial(self._accept, listener, backlog, address, length_address, flags)
         return self._transfers.complete(listener, attempt, listener.receive_timeout_ns)
+
+    def _accept(
+        self, listener: Socket, backlog: deque[Socket], address: int, length_address: int, flags: int
+    ) -> int | None:
+        if not backlog:
+            return -errno.EINVAL if listener.is_input_closed else None
+        self._store_address(backlog[0].encode_remote_address(), address, length_address)
+        backlog[0].flags = get_creation_flags(flags)
+        accepted_number = self._descriptors.add(backlog[0])
+        backlog.popleft()
+        return accepted_number
 
     def sys_accept(self, number: int, address: int, length_address: int, *_: int) -> int | None:
         return self.sys_accept4(number, address, length_address, 0)
@@ -413,7 +436,7 @@ class Sockets:
             return -errno.EINPROGRESS
         return self._transfers.complete(
             target,
-            lambda: None if target.is_connecting else -target.take_error(),
+            partial(_get_connect_result, target),
             target.send_timeout_ns,
             timeout_error=errno.EINPROGRESS,
         )
@@ -490,39 +513,46 @@ class Sockets:
         flags_address: int = 0,
     ) -> int | None:
         target = self._get(number)
-        size, received_size = sum([size for _, size in vectors]), 0
-        is_datagram, may_block = isinstance(target, DatagramSocket), not flags & socket.MSG_DONTWAIT
+        may_block = not flags & socket.MSG_DONTWAIT
         is_blocking = may_block and not target.flags & os.O_NONBLOCK
-        is_unix, is_peek = isinstance(target, UnixSocket), flags & socket.MSG_PEEK
-        waits_for_all = (
-            flags & socket.MSG_WAITALL and is_blocking and not (is_datagram or (is_unix and is_peek))
+        returns_early = isinstance(target, DatagramSocket) or (
+            isinstance(target, UnixSocket) and flags & socket.MSG_PEEK
+        )
+        waits_for_all = bool(flags & socket.MSG_WAITALL) and is_blocking and not returns_early
+        call = _PendingReceive(
+            target, vectors, flags, waits_for_all, name_address, length_address, flags_address
+        )
+        attempt = partial(self._attempt_receive, call)
+        return self._transfers.complete(
+            target, attempt, target.receive_timeout_ns, may_block, call.get_transferred_size
+        )
+
+    def _attempt_receive(self, call: _PendingReceive) -> int | None:
+        target, is_peek, size = (
+            call.target,
+            call.flags & socket.MSG_PEEK,
+            sum([size for _, size in call.vectors]),
         )
         read = target.peek if is_peek else target.read
-
-        def attempt() -> int | None:
-            nonlocal received_size
-            offset, source = 0 if is_peek else received_size, target.encode_source()
-            # After a part of the bytes, a pending error does not fail this call.
-            is_at_end = received_size and target.is_input_closed and not target.unread
-            data = b"" if is_at_end else read(_MAX_DATAGRAM_SIZE if is_datagram else size - offset)
-            if data is None:
+        offset, source = 0 if is_peek else call.received_size, target.encode_source()
+        # After a part of the bytes, a pending error does not fail this call.
+        is_at_end = call.received_size and target.is_input_closed and not target.unread
+        is_datagram = isinstance(target, DatagramSocket)
+        data = b"" if is_at_end else read(_MAX_DATAGRAM_SIZE if is_datagram else size - offset)
+        if data is None:
+            return None
+        scatter(self._sandbox, call.vectors, data, offset)
+        total_size = offset + len(data)
+        if call.waits_for_all and total_size < size:
+            if not target.is_input_closed:
+                call.received_size = total_size
                 return None
-            scatter(self._sandbox, vectors, data, offset)
-            total_size = offset + len(data)
-            if waits_for_all and total_size < size:
-                if not target.is_input_closed:
-                    received_size = total_size
-                    return None
-                if is_unix:
-                    target.take_error()  # Linux drops it here. TCP keeps it for the next call.
-            self._store_address(source, name_address, length_address)
-            if flags_address and total_size > size:
-                self._sandbox.write_uint32(flags_address, socket.MSG_TRUNC)
-            return total_size if flags & socket.MSG_TRUNC else min(total_size, size)
-
-        return self._transfers.complete(
-            target, attempt, target.receive_timeout_ns, may_block, lambda: received_size
-        )
+            if isinstance(target, UnixSocket):
+                target.take_error()  # Linux drops it here. TCP keeps it for the next call.
+        self._store_address(source, call.name_address, call.length_address)
+        if call.flags_address and total_size > size:
+            self._sandbox.write_uint32(call.flags_address, socket.MSG_TRUNC)
+        return total_size if call.flags & socket.MSG_TRUNC else min(total_size, size)
 
     def sys_recvfrom(
         self, number: int, address: int, size: int, flags: int, name_address: int, length_address: int

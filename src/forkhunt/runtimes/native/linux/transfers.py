@@ -5,20 +5,40 @@ import fcntl
 import os
 import termios
 from collections.abc import Callable
+from functools import partial
 from typing import Final
+
+from msgspec import Struct
 
 from forkhunt.runtimes.native.errors import ClientError, DeniedCallError
 from forkhunt.runtimes.native.linux.arguments import Vectors, gather, limit_size, read_vectors, scatter
 from forkhunt.runtimes.native.linux.descriptions import DESCRIPTOR_LIMIT, DescriptorTable, FileDescription
 from forkhunt.runtimes.native.linux.streams import PipeEnd, Stream, connect_streams
 from forkhunt.runtimes.native.sandbox import Sandbox
-from forkhunt.runtimes.native.scheduler import ThreadScheduler
+from forkhunt.runtimes.native.scheduler import PendingCall, ThreadScheduler
 from forkhunt.runtimes.native.stub import LOG_CAPACITY, LOG_HEADER, LOG_LENGTH, LOG_OFFSET, LOGGED_OPTION_FLAG
 
 _unpack_log_header: Final = LOG_HEADER.unpack_from
 # FICLONE and FICLONERANGE.
 _CLONE_REQUESTS: Final = (0x40049409, 0x4020940D)
 _CHANGEABLE_FLAGS: Final = os.O_NONBLOCK | os.O_APPEND
+
+
+class _PendingWrite(Struct, eq=False):
+    description: FileDescription
+    data: bytes
+    is_blocking: bool
+    written_size: int = 0
+
+    def attempt(self) -> int | None:
+        size = self.description.write(self.data[self.written_size :])
+        if size is None:
+            return None
+        self.written_size += size
+        return None if self.is_blocking and self.written_size < len(self.data) else self.written_size
+
+    def get_transferred_size(self) -> int:
+        return self.written_size
 
 
 class Transfers:
@@ -62,7 +82,7 @@ class Transfers:
     def complete(
         self,
         description: FileDescription,
-        attempt: Callable[[], int | None],
+        attempt: PendingCall,
         timeout_ns: int,
         may_block: bool = True,
         get_transferred_size: Callable[[], int] | None = None,
@@ -93,18 +113,9 @@ class Transfers:
         if description.flags & os.O_ACCMODE == os.O_RDONLY:
             return -errno.EBADF
         is_blocking = may_block and not description.flags & os.O_NONBLOCK
-        written_size = 0
-
-        def attempt() -> int | None:
-            nonlocal written_size
-            size = description.write(data[written_size:])
-            if size is None:
-                return None
-            written_size += size
-            return None if is_blocking and written_size < len(data) else written_size
-
+        call = _PendingWrite(description, data, is_blocking)
         return self.complete(
-            description, attempt, description.send_timeout_ns, may_block, lambda: written_size
+            description, call.attempt, description.send_timeout_ns, may_block, call.get_transferred_size
         )
 
     def receive(self, number: int, vectors: Vectors, may_block: bool = True) -> int | None:
@@ -115,15 +126,15 @@ class Transfers:
         size = sum([length for _, length in vectors])
         if not size and (isinstance(description, Stream)):
             return 0
-
-        def attempt() -> int | None:
-            data = description.read(size)
-            if data is None:
-                return None
-            scatter(self._sandbox, vectors, data)
-            return len(data)
-
+        attempt = partial(self._read_into, description, vectors, size)
         return self.complete(description, attempt, description.receive_timeout_ns, may_block)
+
+    def _read_into(self, description: FileDescription, vectors: Vectors, size: int) -> int | None:
+        data = description.read(size)
+        if data is None:
+            return None
+        scatter(self._sandbox, vectors, data)
+        return len(data)
 
     def sys_read(self, number: int, address: int, size: int, *_: int) -> int | None:
         return self.receive(number, [(address, limit_size(size))])
