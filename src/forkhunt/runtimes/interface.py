@@ -70,6 +70,9 @@ class Instance(typing.Protocol):
 class Snapshots(typing.Protocol):
     """Copies the instances of one runtime. Both methods can raise SnapshotError."""
 
+    # Whether runs share their equal steps without checkpoints.
+    caches_steps: bool
+
     def save(self, instance: Any) -> object:
         """Return the state of `instance`, between two of its steps."""
 

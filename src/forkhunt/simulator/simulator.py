@@ -154,7 +154,9 @@ class Simulator:
 
         It saves a checkpoint when the first node finalizes each of `checkpoint_heights`.
         """
-        if not all(runtime.snapshots for runtime in self.runtimes.values()):
+        if not all(
+            runtime.snapshots and not runtime.snapshots.caches_steps for runtime in self.runtimes.values()
+        ):
             return self.run(scenario, observers=observers, work_limit=work_limit)
         limit = _RunLimit(work_limit)
         memory, checkpoints = self._workspace.memory, self._workspace.checkpoints

@@ -36,6 +36,8 @@ _HANDLED_SIGNALS: Final = (
     stub.INTERRUPT_SIGNAL,
 )
 _ADDRESS_SPACE_END: Final = 0x7FFF_FFFF_F000
+_ALL_BITS: Final = 0xFFFFFFFF
+_SET_DEATH_SIGNAL: Final = 1
 _AUDIT_ARCH_X86_64: Final = 0xC000003E
 _LOAD, _JUMP_EQUAL, _JUMP_AT_LEAST, _AND, _RETURN = 0x20, 0x15, 0x35, 0x54, 0x06
 _KILL, _TRAP, _NOTIFY, _ALLOW = 0x80000000, 0x00030000, 0x7FC00000, 0x7FFF0000
@@ -55,9 +57,12 @@ def _encode_filter() -> bytes:
     def return_unless(comparison: int, operand: int, action: int) -> bytes:
         return emit(comparison, operand, 1, 0) + emit(_RETURN, action)
 
-    def allow_with_argument(name: str, index: int, mask: int, value: int) -> bytes:
-        check = emit(_LOAD, _ARGUMENTS + 8 * index) + emit(_AND, mask)
-        check += return_if(_JUMP_EQUAL, value, _ALLOW) + emit(_RETURN, _KILL)
+    def check_arguments(name: str, *conditions: tuple[int, int, int], action: int = _ALLOW) -> bytes:
+        """Each of `conditions` is the index of an argument, a mask, and the value that it must give."""
+        check = b"".join(
+            emit(_LOAD, _ARGUMENTS + 8 * index) + emit(_AND, mask) + return_unless(_JUMP_EQUAL, value, _KILL)
+            for index, mask, value in conditions
+        ) + emit(_RETURN, action)
         return emit(_JUMP_EQUAL, CALL_NUMBERS[name], 0, len(check) // 8) + check
 
     shared_check = emit(_LOAD, _ARGUMENTS + 8 * 3) + emit(_JUMP_EQUAL, SHARED_MAP_FLAGS, 0, 3)
@@ -74,9 +79,11 @@ def _encode_filter() -> bytes:
             emit(_LOAD, _NUMBER) + return_if(_JUMP_EQUAL, stub.NOTIFY_CALL, _NOTIFY),
             *(return_if(_JUMP_EQUAL, CALL_NUMBERS[name], _ALLOW) for name in allowed_names),
             emit(_JUMP_EQUAL, CALL_NUMBERS["mmap"], 0, len(shared_check) // 8) + shared_check,
-            allow_with_argument("mmap", 3, 0xFFFFFFFF ^ mmap.MAP_ANONYMOUS, MAP_FLAGS),
-            allow_with_argument("madvise", 2, 0xFFFFFFFF, mmap.MADV_DONTNEED),
-            allow_with_argument("arch_prctl", 0, 0xFFFFFFFF, ARCH_SET_CPUID),
+            check_arguments("mmap", (3, _ALL_BITS ^ mmap.MAP_ANONYMOUS, MAP_FLAGS)),
+            check_arguments("madvise", (2, _ALL_BITS, mmap.MADV_DONTNEED)),
+            check_arguments("arch_prctl", (0, _ALL_BITS, ARCH_SET_CPUID)),
+            check_arguments("clone", (0, _ALL_BITS, stub.FORK_FLAGS), action=_NOTIFY),
+            check_arguments("prctl", (0, _ALL_BITS, _SET_DEATH_SIGNAL), (1, _ALL_BITS, signal.SIGKILL)),
             emit(_RETURN, _KILL),
         ]
     )
@@ -110,7 +117,7 @@ def encode_setup(memory_limit: int) -> tuple[list[HostCall], bytes]:
     rights = struct.pack("<Qiii", 20, socket.SOL_SOCKET, socket.SCM_RIGHTS, _LISTENER_DESCRIPTOR)
     message = store_words(0, 0, store_words(store(b"\0"), 1), 1, store(rights), 24, 0)
     calls: list[HostCall] = [
-        ("prctl", 1, signal.SIGKILL),  # PR_SET_PDEATHSIG
+        ("prctl", _SET_DEATH_SIGNAL, signal.SIGKILL),
         ("prctl", 38, 1),  # PR_SET_NO_NEW_PRIVS
         ("prctl", 41, 1),  # PR_SET_THP_DISABLE: huge pages would multiply the memory of 64 processes.
         ("setrlimit", resource.RLIMIT_CORE, store_words(0, 0)),

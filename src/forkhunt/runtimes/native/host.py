@@ -21,6 +21,7 @@ from forkhunt.model.segment import (
 )
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.errors import SystemCallError
+from forkhunt.runtimes.native.last_height import LastHeight
 from forkhunt.runtimes.native.linux.sockets import DatagramSocket, Socket
 from forkhunt.runtimes.native.linux.streams import connect_streams
 from forkhunt.runtimes.native.node_rules import NodeRules
@@ -57,13 +58,20 @@ class Host:
     """Implements `Transport`, and the `Stack` of its connections."""
 
     def __init__(
-        self, launch: Launch, index: int, seed: int, outbox: Outbox, console: Console, has_weak_model: bool
+        self,
+        launch: Launch,
+        last_height: LastHeight,
+        index: int,
+        seed: int,
+        outbox: Outbox,
+        console: Console,
+        has_weak_model: bool,
     ) -> None:
         self.has_weak_model = has_weak_model
         self.revision = launch.revision
         has_offset = launch.revision >= Revision.CLOCK_OFFSETS
         self.clock_offset_ns = _compute_clock_offset_ns(index, seed) if has_offset else 0
-        self._console = console
+        self._console, self._last_height = console, last_height
         self._launch, self._index, self._seed, self._outbox = launch, index, seed, outbox
         self._hosts = hosts = [address.host for address in launch.addresses]
         self._own_host = hosts[index]
@@ -89,7 +97,7 @@ class Host:
         scheduler.deadlines[self._set_id_prefix] = 0
         launch, outbox, console = self._launch, self._outbox, self._console
         sender = RequestSender(launch.rpc, processes, self._find_local_listener)
-        self._rpc = RpcClient(launch, self._index, outbox, console, scheduler, sender)
+        self._rpc = RpcClient(launch, self._last_height, self._index, outbox, console, scheduler, sender)
         self._workload = Workload(launch, self._seed, sender, scheduler, outbox, console)
         self._rules = NodeRules(launch, processes.daemon, outbox, console)
         self._operator = Operator(
@@ -174,7 +182,7 @@ class Host:
     def send_segment(self, peer: int, segment: bytes) -> None:
         # No height is skipped, so that a rule for it fires even if the node reports several at once.
         # The kernel would drop a message above the last height between nodes that have finished.
-        self._height = min(self._height + 1, self._outbox.finalized_height + 1, self._launch.heights)
+        self._height = self._last_height.limit_height(min(self._height, self._outbox.finalized_height) + 1)
         self._outbox.send(peer, encode_message(SEGMENT_TYPE, self._height, 0, segment))
 
     def schedule_flush(self, connection: Connection) -> None:

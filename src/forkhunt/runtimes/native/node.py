@@ -1,6 +1,6 @@
 """One native node: turns inbox records into a process's inputs, and its effects into outbox records."""
 
-from collections import defaultdict
+from collections.abc import Mapping
 from random import Random
 from typing import Final, NamedTuple
 
@@ -17,6 +17,7 @@ from forkhunt.runtimes.native.frames import FramedTransport
 from forkhunt.runtimes.native.gaps import attribute_limit, describe_gap
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import ExecutableImage
+from forkhunt.runtimes.native.last_height import LastHeight
 from forkhunt.runtimes.native.mounting import create_system_files, mount_volume
 from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.process import Machine
@@ -30,7 +31,21 @@ from forkhunt.runtimes.work_clock import StartupMeter, charge_work
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
 _DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
 _MAX_DELAY_MS: Final = 1 << 40
-_STEP_WORK: Final = 30
+STEP_WORK: Final = 30
+
+Record = tuple[int, int, bytes]
+
+
+class NodeStart(NamedTuple):
+    """With the last height and the inputs of its steps, this decides all that a node does."""
+
+    image: ExecutableImage
+    daemon: Daemon
+    seed: int
+    node_index: int
+    launch: Launch
+    # The ABI files, by number.
+    saved_files: Mapping[int, bytes | bytearray]
 
 
 class _Running(NamedTuple):
@@ -45,20 +60,19 @@ def _compute_skew_ms(monotonic_ns: int, wall_ns: int) -> int:
 
 
 class NativeNode:
-    """The processes start at the START record."""
+    """The processes start in the first step."""
 
-    def __init__(self, image: ExecutableImage, daemon: Daemon, seed: int) -> None:
-        self._image = image
-        self._daemon = daemon
-        self._seed = seed
+    def __init__(self, start: NodeStart, last_height: int) -> None:
+        self._image, self._daemon, self._seed = start.image, start.daemon, start.seed
+        self._pending_start: NodeStart | None = start
+        self.last_height = LastHeight(last_height)
         self._outbox = Outbox()
-        self.console = Console(daemon, self._outbox)
-        self._saved_files: defaultdict[int, bytearray] = defaultdict(bytearray)
+        self.console = Console(start.daemon, self._outbox)
         self._running: _Running | None = None
         # When the kernel's timer expires, in milliseconds of the monotonic clock.
         self._timer_ms: int | None = None
 
-    def step(self, inbox: bytes, monotonic_ns: int, wall_ns: int) -> bytes:
+    def step(self, inbox: list[Record], monotonic_ns: int, wall_ns: int) -> bytes:
         """Return the outbox for `inbox`, or raise ClientError or StepError."""
         is_starting = self._running is None or self._running.processes.daemon.is_starting
         meter = StartupMeter() if is_starting and not self._outbox.finalized_height else None
@@ -105,23 +119,20 @@ class NativeNode:
             return type(cause)(self.console.describe_failure(f"{self._image.name}: {cause}"))
         return cause
 
-    def _run_step(self, inbox: bytes, monotonic_ns: int, wall_ns: int) -> bytes:
+    def _run_step(self, inbox: list[Record], monotonic_ns: int, wall_ns: int) -> bytes:
         self.console.step_log_size = 0
-        charge_work(_STEP_WORK)
-        for kind, argument, payload in abi.decode_records(inbox):
-            if self._running is None:
-                if kind == abi.FILE:
-                    self._saved_files[argument] += payload
-                elif kind == abi.START:
-                    self._start(argument, payload)
-            elif kind == abi.MESSAGE:
+        charge_work(STEP_WORK)
+        if self._pending_start is not None:
+            self._start(self._pending_start)
+        if self._running is None:
+            return b""
+        for kind, argument, payload in inbox:
+            if kind == abi.MESSAGE:
                 self._running.transport.deliver(argument, payload)
             elif kind == abi.SUBMIT:
                 self._running.transport.deliver(None, payload)
             elif kind == abi.TIMER:
                 self._timer_ms = None
-        if self._running is None:
-            return b""
         self._running.volume.time_ms = monotonic_ns // MILLISECOND_NS
         skew_ms = _compute_skew_ms(monotonic_ns, wall_ns)
         self._running.processes.endless_factor = self._select_endless_factor(self._running, skew_ms)
@@ -134,6 +145,14 @@ class NativeNode:
     def _take_trace(self) -> bytes:
         """It precedes the other records, so that a crash at one of those does not cut it off."""
         return b"" if self._image.breakpoints is None else self._image.breakpoints.take_trace()
+
+    def describe_failure(self, message: str) -> str:
+        """Return the error `message` of the last step, with an excerpt of its log."""
+        return self.console.describe_failure(message)
+
+    def take_log(self) -> bytes:
+        """Return and clear the log."""
+        return self.console.take_log()
 
     def get_failed_outbox(self) -> bytes:
         """Return the records of the step that raised ClientError, up to its last finalization."""
@@ -150,8 +169,8 @@ class NativeNode:
             delay_ms = min(timer_ms - monotonic_ns // MILLISECOND_NS, _MAX_DELAY_MS)
             self._outbox.add_record(abi.SET_TIMER, _DEADLINE_TIMER, delay_ms.to_bytes(8, "little"))
 
-    def _start(self, index: int, genesis: bytes) -> None:
-        launch = self._daemon.create_launch(index, genesis)
+    def _start(self, start: NodeStart) -> None:
+        index, launch, self._pending_start = start.node_index, start.launch, None
         if self._daemon.transport == "host":
             self._outbox.events = EventMatcher(
                 self._daemon.log_patterns.get_event_patterns(), launch.triggers
@@ -159,9 +178,17 @@ class NativeNode:
         # Separate from the scheduler's generator, so that a draw from one does not shift the other.
         random = Random(2 * self._seed + 1)
         system_files = create_system_files(self._image, random.randbytes)
-        volume = mount_volume(self._daemon, launch, system_files, self._saved_files, self._outbox)
+        volume = mount_volume(self._daemon, launch, system_files, start.saved_files, self._outbox)
         transport = (
-            Host(launch, index, self._seed, self._outbox, self.console, isinstance(volume, WeakVolume))
+            Host(
+                launch,
+                self.last_height,
+                index,
+                self._seed,
+                self._outbox,
+                self.console,
+                isinstance(volume, WeakVolume),
+            )
             if self._daemon.transport == "host"
             else FramedTransport(self._daemon, launch.addresses, index, self._outbox)
         )

@@ -126,12 +126,12 @@ def _list_handlers(component_type: type) -> list[tuple[int, str]]:
     return [(CALL_NUMBERS[name[4:]], name) for name in dir(component_type) if name.startswith("sys_")]
 
 
-def _create_constant_handler(result: int) -> Handler:
-    return lambda *_: result
+def _return_constant(result: int, *_: int) -> int:
+    return result
 
 
 _CONSTANT_HANDLERS: Final = {
-    CALL_NUMBERS[name]: _create_constant_handler(result) for name, result in CONSTANT_RESULTS.items()
+    CALL_NUMBERS[name]: partial(_return_constant, result) for name, result in CONSTANT_RESULTS.items()
 }
 
 

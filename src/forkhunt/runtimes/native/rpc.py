@@ -31,6 +31,7 @@ from forkhunt.model.segment import RESULTS_TYPE_SHIFT, UNTYPED
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.described import encode_finalization
+from forkhunt.runtimes.native.last_height import LastHeight
 from forkhunt.runtimes.native.logins import LoginSession
 from forkhunt.runtimes.native.lost_heights import LostHeights
 from forkhunt.runtimes.native.outbox import Outbox
@@ -53,6 +54,7 @@ class RpcClient:
     def __init__(
         self,
         launch: Launch,
+        last_height: LastHeight,
         index: int,
         outbox: Outbox,
         console: Console,
@@ -61,10 +63,10 @@ class RpcClient:
     ) -> None:
         self._launch, self._index, self._outbox, self._sender = launch, index, outbox, sender
         self._deadlines, self._get_time = scheduler.deadlines, scheduler.get_time
-        self._console = console
         self._sessions = [
             LoginSession(name, login, sender, scheduler, console) for name, login in launch.rpc.logins.items()
         ]
+        self._console, self._last_height = console, last_height
         self._last_errors: dict[str, str] = {}
         self._submission = launch.rpc.submit
         self._transactions: deque[bytes] = deque()
@@ -147,7 +149,8 @@ class RpcClient:
             self._call_timeout_ns *= 2  # A slow answer is still one.
         self._cancel_query()
         # A node that skips the last height must report a later one, which the others then need too.
-        is_complete = self._height > self._launch.heights and (self._query.skip is None or self._is_retrying)
+        stops_at_last = self._query.skip is None or self._is_retrying
+        is_complete = stops_at_last and self._last_height.limit_height(self._height) < self._height
         if self._answered_height is not None and self._height > self._answered_height:
             self._unanswered_height = self._unanswered_height or self._height
             if (probe := self._lost_heights.select_probe()) is None:

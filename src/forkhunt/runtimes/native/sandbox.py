@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+import re
 import signal
 import socket
 import struct
@@ -11,7 +12,8 @@ import subprocess
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Final
+from pathlib import Path
+from typing import BinaryIO, Final
 
 from forkhunt.model.limits import DEFAULT_STEP_SECONDS
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
@@ -43,6 +45,40 @@ STEP_CPU_SECONDS: Final = float(DEFAULT_STEP_SECONDS)
 BUSY_LOOP_MESSAGE: Final = "busy loop: a step exceeded its limit of calls or CPU time"
 _UNMETERED_SECONDS: Final = 0.05
 _MAX_PATH_LENGTH: Final = 4096
+VIEW_NAMES: Final = ("shared", "words", "frame", "registers")
+# What belongs to the host's process. A snapshot copies the other attributes of a sandbox.
+_PROCESS_NAMES: Final = frozenset({*VIEW_NAMES, "_child", "_listener", "_memory", "_resources", "_release"})
+# An estimate of the shared memory, the page tables and the kernel's other structures.
+_PROCESS_OVERHEAD_SIZE: Final = 1 << 20
+
+
+class SharedMemory(mmap.mmap):
+    """The memory that a sandbox shares with its process."""
+
+    get_sandbox: "Callable[[], Sandbox | None]"
+
+
+class _ForkedChild:
+    """The methods of `Popen` that a sandbox uses, for a child that `Popen` did not start."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self._status: int | None = None
+
+    def wait(self, options: int = 0) -> int | None:
+        if self._status is None and (result := os.waitpid(self.pid, options))[0]:
+            self._status = os.waitstatus_to_exitcode(result[1])
+        return self._status
+
+    def poll(self) -> int | None:
+        return self.wait(os.WNOHANG)
+
+    def send_signal(self, number: int) -> None:
+        if self._status is None:
+            os.kill(self.pid, number)
+
+    def kill(self) -> None:
+        self.send_signal(signal.SIGKILL)
 
 
 class Sandbox:
@@ -68,30 +104,34 @@ class Sandbox:
                 self.resume()
             except (OSError, ClientError) as error:
                 raise SandboxError(f"cannot start a native sandbox: {error}") from error
-            # Also runs if an exception makes the owner drop this object without `close`.
-            self._resources = resources.pop_all()
-            self._release = weakref.finalize(self, self._resources.close)
+            self._take_resources(resources)
+
+    def _take_resources(self, resources: contextlib.ExitStack) -> None:
+        # Also runs if an exception makes the owner drop this object without `close`.
+        self._resources = resources.pop_all()
+        self._release = weakref.finalize(self, self._resources.close)
         # The kernel builds every signal frame at the same address.
         frame_offset = self.words[stub.FRAME_ADDRESS] - stub.SHARED_ADDRESS
         self.frame = memoryview(self.shared)[frame_offset : stub.SIGNAL_STACK_OFFSET + stub.SIGNAL_STACK_SIZE]
         self.registers = self.frame[stub.REGISTERS_OFFSET :][: 8 * stub.REGISTER_COUNT].cast("q")
 
+    def _create_shared_memory(self) -> BinaryIO:
+        file = os.fdopen(create_memory_file("forkhunt-shared"), "rb", 0)
+        os.ftruncate(file.fileno(), stub.SHARED_SIZE)
+        self.shared = SharedMemory(file.fileno(), stub.SHARED_SIZE)
+        self.shared.get_sandbox = weakref.ref(self)
+        self.words = memoryview(self.shared).cast("q")
+        return file
+
     def _spawn(self, image_descriptor: int, resources: contextlib.ExitStack) -> None:
         own_socket, child_socket = socket.socketpair()
-        with (
-            own_socket,
-            child_socket,
-            os.fdopen(create_memory_file("forkhunt-shared"), "rb", 0) as shared_file,
-        ):
-            os.ftruncate(shared_file.fileno(), stub.SHARED_SIZE)
-            self.shared = mmap.mmap(shared_file.fileno(), stub.SHARED_SIZE)
-            self.words = memoryview(self.shared).cast("q")
+        with own_socket, child_socket, self._create_shared_memory() as shared_file:
             setup_calls, setup_data = encode_setup(self.memory_limit)
             self.shared[stub.SETUP_DATA_OFFSET : stub.SETUP_DATA_OFFSET + len(setup_data)] = setup_data
             for call in setup_calls:
                 self.queue_host_call(call)
             self.words[stub.PAUSES_AFTER_CALLS] = 1
-            self._child = subprocess.Popen(
+            self._child: subprocess.Popen[bytes] | _ForkedChild = subprocess.Popen(
                 ["forkhunt-client"],
                 executable=f"/proc/self/fd/{IMAGE_DESCRIPTOR}",
                 stdin=shared_file,
@@ -106,8 +146,11 @@ class Sandbox:
         if not descriptors:
             self._finish_host_calls()
             raise SandboxError("cannot start a native sandbox, which needs Linux 5.9 or later on x86-64")
-        resources.callback(os.close, descriptors[0])
-        self._listener = Listener(descriptors[0])
+        self._listener = Listener(descriptors[0], self._child.pid)
+        resources.callback(self._listener.close)
+        self._open_memory(resources)
+
+    def _open_memory(self, resources: contextlib.ExitStack) -> None:
         try:
             self._memory = os.open(f"/proc/{self._child.pid}/mem", os.O_RDWR)
         except PermissionError as error:
@@ -116,6 +159,48 @@ class Sandbox:
                 "the sysctl kernel.yama.ptrace_scope must be 0 or 1"
             ) from error
         resources.callback(os.close, self._memory)
+
+    def fork(self) -> "Sandbox":
+        """Return a sandbox with a copy-on-write copy of the process. It lacks the state of `__getstate__`."""
+        other = object.__new__(Sandbox)
+        with contextlib.ExitStack() as resources, other._create_shared_memory() as shared_file:
+
+            def adopt_child(listener: Listener) -> None:
+                other._listener, other._child = listener, _ForkedChild(listener.process_id)
+                for callback in listener.close, other._child.wait, other._child.kill:
+                    resources.callback(callback)
+
+            def check_alive() -> None:
+                for sandbox in self, other:
+                    if hasattr(sandbox, "_child") and sandbox._child.poll() is not None:
+                        raise sandbox._create_kill_error()
+
+            # Between steps, the log is empty, and the signal stack has only the frame.
+            frame_offset = self.words[stub.FRAME_ADDRESS] - stub.SHARED_ADDRESS
+            for start, end in (0, stub.SETUP_DATA_OFFSET), (frame_offset, stub.LOG_OFFSET):
+                os.pwrite(shared_file.fileno(), self.shared[start:end], start)
+            self._listener.fork_process(
+                self.words, other.words, shared_file.fileno(), check_alive, adopt_child
+            )
+            other._open_memory(resources)
+            other._take_resources(resources)
+        return other
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in vars(self).items() if name not in _PROCESS_NAMES}
+
+    def is_open(self) -> bool:
+        """Test whether the sandbox has a process."""
+        return hasattr(self, "_release") and self._release.alive
+
+    def measure_memory(self, is_exclusive: bool) -> int:
+        """Return the bytes of the process's own pages, and unless `is_exclusive`, its share of others."""
+        try:
+            text = Path(f"/proc/{self._child.pid}/smaps_rollup").read_bytes()
+        except (FileNotFoundError, ProcessLookupError):
+            return 0
+        match = re.search(rb"%b: *(\d+)" % (b"Private_Dirty" if is_exclusive else b"Pss_Anon"), text)
+        return _PROCESS_OVERHEAD_SIZE + (int(match[1]) << 10 if match else 0)
 
     def open_shared_file(self) -> int:
         """Return a descriptor of the file behind `shared`, which stays open until `close`."""

@@ -1,6 +1,7 @@
 """Starts a node's programs in order: the setup commands, then the daemon and the processes beside it."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Final
 
 from forkhunt.model.daemon import Launch
@@ -41,17 +42,17 @@ class Startup:
         self._processes.start_command(command, *self._console.create_sinks(), on_exit)
 
     def _start_setup_command(self, index: int) -> None:
-        def handle_exit(status: int) -> None:
-            if status:
-                raise ClientError(f"daemon.setup[{index}] exited with status {status}")
-            if index + 1 < len(self._launch.setup):
-                self._start_setup_command(index + 1)
-                return
-            self._volume.finish_setup()
-            self._processes.is_daemon_paused = False
-            self._start_companions()
+        self._start_command(self._launch.setup[index], partial(self._handle_setup_exit, index))
 
-        self._start_command(self._launch.setup[index], handle_exit)
+    def _handle_setup_exit(self, index: int, status: int) -> None:
+        if status:
+            raise ClientError(f"daemon.setup[{index}] exited with status {status}")
+        if index + 1 < len(self._launch.setup):
+            self._start_setup_command(index + 1)
+            return
+        self._volume.finish_setup()
+        self._processes.is_daemon_paused = False
+        self._start_companions()
 
     def _start_companions(self) -> None:
         for command in self._launch.processes:
@@ -64,16 +65,11 @@ class Startup:
 
     def _start_companion(self, command: Sequence[str], delay_ns: int) -> None:
         """Start `command`, and again `delay_ns` after it has failed."""
-        scheduler = self._processes.daemon.scheduler
+        self._start_command(command, partial(self._handle_companion_exit, command, delay_ns))
 
-        def restart_command() -> None:
-            del scheduler.deadlines[restart_command]
-            self._start_companion(command, min(2 * delay_ns, _MAX_RESTART_DELAY_NS))
-
-        def handle_exit(status: int) -> None:
-            if status and delay_ns >= _LASTING_FAILURE_DELAY_NS and self._has_met_gap():
-                raise ClientError(f"{command[0]} of daemon.processes keeps exiting with status {status}")
-            if status:
-                scheduler.deadlines[restart_command] = scheduler.get_time() + delay_ns
-
-        self._start_command(command, handle_exit)
+    def _handle_companion_exit(self, command: Sequence[str], delay_ns: int, status: int) -> None:
+        if status and delay_ns >= _LASTING_FAILURE_DELAY_NS and self._has_met_gap():
+            raise ClientError(f"{command[0]} of daemon.processes keeps exiting with status {status}")
+        if status:
+            restart = partial(self._start_companion, command, min(2 * delay_ns, _MAX_RESTART_DELAY_NS))
+            self._processes.daemon.scheduler.call_later(delay_ns, restart)

@@ -23,6 +23,10 @@ CLIENT_START: Final = 0x100000
 CLIENT_END: Final = 0x7FFF_0000_0000
 # No kernel implements this number. Seccomp reports it to the supervisor.
 NOTIFY_CALL: Final = 1023
+# The result of NOTIFY_CALL with which the supervisor asks for a fork.
+FORK_REQUEST: Final = 1
+# CLONE_PARENT | SIGCHLD: a fork is a child of the supervisor.
+FORK_FLAGS: Final = 0x8011
 # The supervisor sends it to stop a client between calls.
 INTERRUPT_SIGNAL: Final = int(signal.SIGUSR1)
 
@@ -222,7 +226,8 @@ notify:
     mov eax, {NOTIFY_CALL}
     syscall
     test rax, rax
-    jnz trap                        # the supervisor is gone
+    js trap                         # the supervisor is gone
+    jnz fork
     cmp {_word(HOST_CALL_COUNT)}, 0
     jne run_host_calls
 resume:
@@ -276,6 +281,34 @@ next_host_call:
     cmp {_word(PAUSES_AFTER_CALLS)}, 0
     jne notify
     jmp resume
+
+fork:                               # the child must not write the shared memory before it has its own
+    mov eax, 56                     # clone, which runs only if the supervisor lets it continue
+    mov edi, {FORK_FLAGS}
+    xor esi, esi
+    syscall
+    mov rdi, rax                    # the parent's notification has the result as its first argument
+    test rax, rax
+    jnz notify
+    mov eax, 157                    # prctl(PR_SET_PDEATHSIG, SIGKILL), which clone has reset
+    mov edi, 1
+    mov esi, 9
+    syscall
+    mov eax, {NOTIFY_CALL}          # the supervisor replaces standard input before it responds
+    syscall
+    test rax, rax
+    jnz trap
+    mov eax, 9
+    mov edi, {SHARED_ADDRESS}
+    mov esi, {SHARED_SIZE}
+    mov edx, 3
+    mov r10d, 0x4011
+    xor r8d, r8d
+    xor r9d, r9d
+    syscall
+    cmp rax, rdi
+    jne terminate
+    jmp notify
 
 .org {VDSO_OFFSET}                  # int clock_gettime(clockid_t, struct timespec *)
     cmp edi, {CLOCK_COUNT}

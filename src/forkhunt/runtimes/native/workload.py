@@ -2,7 +2,7 @@
 
 import re
 from collections import ChainMap
-from collections.abc import Generator, Mapping
+from collections.abc import Callable, Generator, Mapping
 from functools import partial
 from hashlib import sha256
 from typing import Final, NamedTuple, TypeVar
@@ -72,17 +72,24 @@ class _Task:
     """Runs one routine on the deadlines of `scheduler`."""
 
     def __init__(self, scheduler: ThreadScheduler) -> None:
-        self._deadlines = scheduler.deadlines
+        self._deadlines, self._get_time = scheduler.deadlines, scheduler.get_time
+        self._routine: Routine[None] | None = None
         self.call: Call | None = None
         self.response: Response | None = None
 
-    def start(self, routine: Routine[None]) -> None:
-        self._routine = routine
+    def start(self, create_routine: Callable[[], Routine[None]], delay_ns: int | None = None) -> None:
+        """A generator cannot be copied, so it exists only from the end of `delay_ns` until it returns."""
+        self._create_routine, self._delay_ns = create_routine, delay_ns
         self._deadlines[self._resume] = 0
 
     def _resume(self) -> None:
+        if self._delay_ns is not None:
+            self._deadlines[self._resume], self._delay_ns = self._get_time() + self._delay_ns, None
+            return
+        self._routine = self._routine or self._create_routine()
         if (time_ns := next(self._routine, None)) is None:
             del self._deadlines[self._resume]
+            self._routine = None
         else:
             self._deadlines[self._resume] = time_ns
 
@@ -129,11 +136,11 @@ class Workload:
         """Start what the SUBMIT `payload` asks for. Return False if it is not about requests."""
         task = _Task(self._scheduler)
         if payload == FINISH_REQUESTS_INPUT:
-            task.start(self._finish_requests(task, self._read_backs))
+            task.start(partial(self._finish_requests, task, self._read_backs))
             self._read_backs = []
         elif isinstance(item := decode_request_input(payload), Request):
             self._pending_count += 1
-            task.start(self._run_request(task, item))
+            task.start(partial(self._run_request, task, item), item.delay_ms * MILLISECOND_NS)
         elif item is not None:
             self._read_backs.append(item)
         else:
@@ -154,7 +161,6 @@ class Workload:
         return sha256(b"%d %d" % (self._seed, self._unique_count)).hexdigest()[:UNIQUE_SIZE]
 
     def _run_request(self, task: _Task, request: Request) -> Routine[None]:
-        yield self._scheduler.get_time() + request.delay_ms * MILLISECOND_NS
         if request.request in self._templates:
             values, settings = self._create_values(request)
             for name in (*self._templates[request.request].before, request.request):

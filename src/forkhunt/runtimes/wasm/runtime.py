@@ -115,6 +115,7 @@ class WasmRuntime:
     """Implements `Runtime` and `Snapshots`. One thread at a time may use it."""
 
     has_protocol_timers = True
+    caches_steps = False
     # The cache key of `_plan_instrumentation`.
     _variant = ""
 

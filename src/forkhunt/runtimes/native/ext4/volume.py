@@ -3,7 +3,6 @@
 import stat
 from collections import defaultdict
 from collections.abc import Mapping
-from itertools import count
 from typing import Any
 
 from forkhunt.model.revision import Revision
@@ -68,7 +67,7 @@ class Ext4Volume(Volume):
         tree = decode_tree(saved_files[operations.VOLUME_FILE])
         self.is_new = tree.last_number == ROOT_NUMBER
         self._setup_operations: list[operations.Operation] = []
-        self._numbers = count(tree.last_number + 1)
+        self._last_number = tree.last_number
         directories = self._match_directories(tree)
         files = {
             number: directories.get(number) or self._load_file(inode) for number, inode in tree.inodes.items()
@@ -142,7 +141,8 @@ class Ext4Volume(Volume):
     def _log_link(self, kind: type[operations.Create], directory: Directory, name: str, file: File) -> None:
         directory_number, content = self.install_file(directory), b""
         if file.number is None:
-            file.number, content = next(self._numbers), bytes(file.content)
+            self._last_number += 1
+            file.number, content = self._last_number, bytes(file.content)
             file.inode = file.inode or file.number
         self.log_operation(kind, file, directory_number, encode_path(name), file.mode, file.disk, content)
 

@@ -129,6 +129,10 @@ class Mappings:
     def _backing(self) -> BackingFile:
         return BackingFile(self._sandbox)
 
+    def __getstate__(self) -> dict[str, object]:
+        # A fork of the process has another file. A mapping that uses this one still refers to it.
+        return {name: value for name, value in vars(self).items() if name != "_backing"}
+
     def _find_region(self, file: DiskFile) -> int:
         """Return the region of the backing file that the shared mappings of `file` use, or a free one."""
         regions = {
