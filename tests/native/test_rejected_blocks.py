@@ -9,8 +9,12 @@ from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
 from forkhunt.engine.local import LocalEngine
+from forkhunt.model import segment
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.violation import BLOCK_VALIDITY
+from forkhunt.protocols.daemon.plugin import DescribedBftProtocol
+from forkhunt.simulator.simulator import Simulator
 
 PATTERNS = rf"""{LOG_PATTERN}
 log.accepted = 'imported (?P<value>\w+).*'
@@ -74,6 +78,24 @@ def test_the_report_replays_and_is_minimized(tmp_path, capsys):
     explanation = capsys.readouterr().out
     assert "root 1, expected 2" in explanation
     assert "slot 7" in explanation
+
+
+class ReferenceProtocol(DescribedBftProtocol):
+    """Its model finds the block valid, so the node that rejects it is at fault."""
+
+    def judge_blocks(self, log, rejections):
+        records = log.list_sends(segment.EVIDENCE_TYPE)
+        assert [(step.node, data[segment.BODY_OFFSET :]) for step, data in records] == [(0, b"0a0b")]
+        assert [item.value for item in rejections] == [segment.compute_block_id(b"0xaa")]
+        return [structs.replace(item, rule=BLOCK_VALIDITY, other_suspects=()) for item in rejections]
+
+
+def test_a_reference_model_gets_the_evidence_and_names_one_build(tmp_path):
+    run = run_daemon(tmp_path, "1 0xaa", PATTERNS + "log.evidence = 'contents (?P<value>.+)'")
+    engine = LocalEngine(Simulator(ReferenceProtocol(), run.simulator.runtimes, run.simulator.builds))
+    [report] = engine.run_scenarios([encode_scenario(run.scenario)], ()).reports
+    assert (report.is_blocking, report.client, report.suspects) == (True, "b", ())
+    assert report.message.startswith("b disagrees with the reference model about a block on node 1")
 
 
 def test_a_pattern_needs_the_id_of_the_block(tmp_path):

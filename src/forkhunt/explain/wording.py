@@ -18,7 +18,14 @@ from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.symptom import StallReason
 from forkhunt.model.triggers import Trigger
-from forkhunt.model.violation import EQUIVOCATION, LOST_WRITE, NO_HEIGHT, REJECTED_BLOCK, Violation
+from forkhunt.model.violation import (
+    BLOCK_VALIDITY,
+    EQUIVOCATION,
+    LOST_WRITE,
+    NO_HEIGHT,
+    REJECTED_BLOCK,
+    Violation,
+)
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 
@@ -33,6 +40,7 @@ _SHOWN_VALUE_SIZE: Final = 32
 _SHOWN_REQUEST_LENGTH: Final = 200
 _SHOWN_REQUEST_COUNT: Final = 3
 _ACTIONS_WITHOUT_ROUND: Final = {
+    BLOCK_VALIDITY: "disagrees with the reference model about a block",
     LOST_WRITE: "has lost an acknowledged write",
     REJECTED_BLOCK: "rejects an accepted block",
 }

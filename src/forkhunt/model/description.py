@@ -57,6 +57,7 @@ class LogPatterns(Record):
 
     `prevote` and `precommit` are Tendermint's votes, and `leader` is a node that won a round's election.
     `applied` sends the query at once. `accepted` and `rejected` say that a block is valid, or invalid.
+    `evidence` selects data for the plug-in's reference model.
     """
 
     finalized: str | None = None
@@ -68,6 +69,7 @@ class LogPatterns(Record):
     applied: str | None = None
     accepted: str | None = None
     rejected: str | None = None
+    evidence: str | None = None
     events: dict[Annotated[str, Meta(pattern=r"^[a-z0-9_]{1,40}$")], str] = {}
 
     def get_event_patterns(self) -> dict[str, str]:
@@ -314,6 +316,7 @@ def validate_description(description: Description, path: KeyPath) -> None:
         "applied": set(),
         "accepted": {"value"},
         "rejected": {"value"},
+        "evidence": {"value"},
     }
     for name, groups in required_groups.items():
         validate_pattern(getattr(log, name), groups, set(), (*path, "log", name))

@@ -265,6 +265,14 @@ class SafetyRules:
         """
         return ()
 
+    def judge_blocks(self, log: StepLog, rejections: Sequence[Violation]) -> Sequence[Violation]:
+        """Return the violations of block validity in a run of described daemons.
+
+        `rejections` name both builds, and have the block's id as their `value`. A plug-in with a reference
+        model replaces those that the model decides.
+        """
+        return rejections
+
     def reduce_violation(
         self, scenario: Scenario, violation: Violation, replay_node: NodeReplay
     ) -> Violation:

@@ -1,5 +1,6 @@
 """The genesis and the messages of described daemons, which their plug-ins and the native runtime share."""
 
+import hashlib
 import struct
 import zlib
 from typing import Final
@@ -16,6 +17,8 @@ VOTE_TYPES: Final = tuple(range(2, 10))
 PREVOTE_TYPE, PRECOMMIT_TYPE, LEADER_TYPE = range(10, 13)
 # A block that a node logged as valid, or as invalid. The body is its id, as in a vote, and the matched text.
 ACCEPTED_TYPE, REJECTED_TYPE = 13, 14
+# The body is the text that a node logged for the plug-in's reference model.
+EVIDENCE_TYPE: Final = 15
 # The destination of votes. No node has this index, so the kernel only records them.
 NO_RECEIVER: Final = 0xFFFE
 
@@ -67,6 +70,11 @@ def encode_message(message_type: int, height: int, round_number: int, body: byte
     """Return `body` after a checksum and the position by which rules select it."""
     message = _POSITION.pack(message_type, round_number, height) + body
     return zlib.crc32(message).to_bytes(TYPE_OFFSET, "little") + message
+
+
+def compute_block_id(value: bytes) -> bytes:
+    """Return the id of the block that a log line names as `value`."""
+    return hashlib.sha256(value).digest()[:VOTE_HASH_SIZE]
 
 
 def encode_exit(height: int, seed: int, restart_ms: int) -> bytes:

@@ -51,6 +51,7 @@ def _create_violation(run: Run, rejection_index: int, acceptance_index: int) -> 
         round=0,
         step_index=int(np.searchsorted(step_ends, rejection_index, side="right")),
         time_ms=int(rejection["time"]),
+        value=_read_line(run, rejection_index)[0],
         detail=(
             f'it logged "{_read_line(run, rejection_index)[1]}", but node {acceptance["node"]} '
             f'({other_client}) logged "{_read_line(run, acceptance_index)[1]}"'

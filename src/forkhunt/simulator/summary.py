@@ -257,6 +257,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     log = KernelStepLog(run, fork_heights + [report.height for report in judgement.contradictions])
     # A fork loses the writes of one side, and its finding says more.
     lost_writes = find_lost_write(run) if run.protocol.has_connections and not judgement.divergences else []
+    block_violations = run.protocol.judge_blocks(log, rejections) if run.protocol.has_connections else ()
     return RunResult(
         ending=ending,
         divergences=judgement.divergences,
@@ -273,7 +274,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        violations=(*run.protocol.find_violations(run.scenario, log), *lost_writes, *rejections),
+        violations=(*run.protocol.find_violations(run.scenario, log), *lost_writes, *block_violations),
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,

@@ -6,6 +6,7 @@
 
 int main(int count, char **arguments) {
     for (int tick = 0; tick < 1200; tick++, usleep(5000)) {
+        if (!getenv("BUILD") && tick == 100) dprintf(1, "DEBUG contents 0a0b\n");
         if (!getenv("BUILD") && tick == 200 * atoi(arguments[1])) dprintf(1, "INFO imported 0xaa in slot 7\n");
         if (getenv("BUILD") && tick == 400) dprintf(1, "WARN invalid %s: root 1, expected 2\n", arguments[2]);
     }

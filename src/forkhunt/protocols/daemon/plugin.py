@@ -1,7 +1,8 @@
 """The entry points: `daemon` for crash-tolerant protocols, and `bft-daemon` for Byzantine ones."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from random import Random
+from types import UnionType
 from typing import Annotated, Final
 
 import msgspec
@@ -13,6 +14,7 @@ from forkhunt.model.events import get_trigger
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.liveness import MAX_FAULT_FREE_LATENCY_MS, has_wrong_clocks
 from forkhunt.model.membership import list_joining_nodes
+from forkhunt.model.messages import MessageCodec
 from forkhunt.model.protocol import (
     OTHER_DECISION,
     HeaderLayout,
@@ -51,6 +53,7 @@ _TYPE_NAMES: Final = {
     segment.LEADER_TYPE: "leader",
     segment.ACCEPTED_TYPE: "log.accepted",
     segment.REJECTED_TYPE: "log.rejected",
+    segment.EVIDENCE_TYPE: "evidence",
 }
 _TYPE_CODES: Final = {name: code for code, name in _TYPE_NAMES.items()}
 
@@ -92,9 +95,9 @@ class DescribedProtocol(Protocol):
     }
     monitor_options = MonitorOptions()
     has_file_system = True
-    message_codecs = {"protobuf": ProtobufCodec}
+    message_codecs: Mapping[str, Callable[[str], MessageCodec]] = {"protobuf": ProtobufCodec}
     genesis_type = DaemonGenesis
-    transaction_type = str | Request
+    transaction_type: type[str] | UnionType = str | Request
 
     def get_fault_limit(self, total_weight: int) -> int:
         return 0

@@ -19,6 +19,7 @@ _MAX_VALUE_SIZE: Final = 64
 _MAX_DETAIL_SIZE: Final = 4096
 _SHOWN_SIZE: Final = 200
 _MAX_BLOCK_TEXT_SIZE: Final = 512
+_MAX_EVIDENCE_SIZE: Final = 60_000
 _NOT_PRINTABLE: Final = re.compile(rb"[^ -~]")
 _RESULTS_HASH_LENGTH: Final = 16
 
@@ -55,6 +56,7 @@ class DescribedDaemon(Daemon):
         self.description, self._time_scale = description, time_scale
         self.log_patterns = log = description.log
         self._finalized = None if log.finalized is None else re.compile(log.finalized.encode())
+        self._evidence = None if log.evidence is None else re.compile(log.evidence.encode())
         votes = (
             *zip(segment.VOTE_TYPES, log.votes, strict=False),
             (segment.PREVOTE_TYPE, log.prevote),
@@ -118,7 +120,11 @@ class DescribedDaemon(Daemon):
         )
 
     def parse_report(self, line: bytes) -> tuple[int, bytes] | None:
-        """A vote, and the verdict on a block, is a SEND record."""
+        """A vote, the verdict on a block, and evidence are SEND records."""
+        if self._evidence is not None and (match := self._evidence.search(line)):
+            if len(evidence := match["value"] or b"") > _MAX_EVIDENCE_SIZE:
+                raise StepError(f"daemon.log.evidence: a value has more than {_MAX_EVIDENCE_SIZE} bytes")
+            return abi.SEND, segment.encode_message(segment.EVIDENCE_TYPE, 0, 0, evidence)
         if self._finalized is not None and (match := self._finalized.search(line)):
             height, _ = read_position(match)
             # Height 0 is a genesis block.
@@ -136,7 +142,7 @@ class DescribedDaemon(Daemon):
                 return abi.SEND, segment.encode_message(vote_type, *read_position(match), body)
         for block_type, pattern in self._blocks:
             if (match := pattern.search(line)) and match["value"]:
-                block_id = hashlib.sha256(match["value"]).digest()[: segment.VOTE_HASH_SIZE]
+                block_id = segment.compute_block_id(match["value"])
                 text = _NOT_PRINTABLE.sub(b"?", match[0][:_MAX_BLOCK_TEXT_SIZE])
                 return abi.SEND, segment.encode_message(block_type, 0, 0, block_id + text)
         return None
