@@ -28,6 +28,8 @@ FACTORY = "fake_engine:create_engine"
 HANG_VARIABLE = "FAKE_ENGINE_HANGING_CORPUS_LENGTH"
 # If set, a seed gives other scenarios, as after an upgrade of forkhunt.
 VERSION_VARIABLE = "FAKE_ENGINE_VERSION"
+# If set, the file to which a preparation writes the name of its builds.
+PREPARATION_VARIABLE = "FAKE_ENGINE_PREPARATION_PATH"
 MAGIC = b"\0asm"
 EVENTS_PER_SCENARIO = 100_000
 HALT = FixReason("missed_values", fields=(("height", 3),))
@@ -140,6 +142,11 @@ class FakeEngine:
 
     def take_observations(self) -> work.Observations:
         return work.Observations()
+
+    def prepare_builds(self) -> None:
+        self._is_fresh = False
+        if path := os.environ.get(PREPARATION_VARIABLE):
+            Path(path).write_text(self._behavior.name)
 
     def explore(self, request: work.ExploreRequest) -> work.ExploreResult:
         if self._behavior.defect == "crashes":

@@ -51,8 +51,8 @@ def initialize_directory(
 @app.command("certificate")
 def create_identity(
     name: Annotated[str, typer.Argument(help="The name of the person or program.")],
-    role: Annotated[Literal["reader", "admin"], typer.Option(case_sensitive=False)] = "reader",
-    client: Annotated[str | None, typer.Option(help="Limit a reader to this client's findings.")] = None,
+    role: Annotated[Literal["reader", "checker", "admin"], typer.Option(case_sensitive=False)] = "reader",
+    client: Annotated[str | None, typer.Option(help="Limit a reader or a checker to this client.")] = None,
     directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
     as_json: output.JsonOption = False,
 ) -> None:

@@ -25,6 +25,8 @@ COMMANDS: Final = {
     "demo": ("demo:run_demo", "Find seeded bugs in the bundled clients, then verify the fixes."),
     "run": ("run:run_campaign_file", "Run a campaign on a local cluster, and exit with its verdict."),
     "gate": ("gate:query_gate", "Print the verdict of a campaign, and exit with it."),
+    "check": ("check:run_check", "Test a pull request against a campaign, and exit with the verdict."),
+    "checks": ("check:app", "List, inspect or cancel the checks of pull requests."),
     "coverage": ("coverage:report_coverage", "List the code that a campaign never executed."),
     "dashboard": ("dashboard:open_dashboard", "Serve a cluster's dashboard to a browser on this machine."),
     "campaign": ("campaign:app", "Start, extend, inspect or stop campaigns on a cluster."),

@@ -1,5 +1,6 @@
 """`forkhunt storage`, `coordinator` and `worker`: one node each, in the foreground until SIGTERM."""
 
+import math
 import socket
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ from forkhunt.cluster.admin.launcher import create_listener
 from forkhunt.cluster.config import Cluster, Endpoint, parse_address
 from forkhunt.cluster.host import lifecycle, logs, processes
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
+from forkhunt.model.campaign import parse_duration
 from forkhunt.model.errors import InputError
 
 ClusterOption = Annotated[
@@ -127,9 +129,12 @@ def run_worker(
             help="Serve builds to other workers, or `none`. [default: a free port, if not local]",
         ),
     ] = None,
+    idle_timeout: Annotated[
+        str | None, typer.Option(metavar="DURATION", help="Exit with 0 after this long without a task.")
+    ] = None,
     engine: options.EngineOption = DEFAULT_ENGINE,
 ) -> None:
-    """Run a worker. Its directory holds only a cache of builds."""
+    """Run a worker. Its directory holds only a cache of builds. On SIGTERM, it hands its tasks back."""
     from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.cluster.worker.agent import serve_worker
     from forkhunt.cluster.worker.pool import ExecutorPool
@@ -138,12 +143,13 @@ def run_worker(
     host_name = host_name or socket.gethostname()
     if "/" in host_name or len(host_name) > 255:
         raise InputError(f"invalid host name {host_name!r}: expected at most 255 characters, without /")
+    idle_timeout_s = math.inf if idle_timeout is None else parse_duration(idle_timeout)
     pool = ExecutorPool(job_count or processes.get_core_count(), engine)
     with node.run_node(f"worker-{host_name}"):
         listener = None if metrics_listen is None else create_listener(parse_address(metrics_listen))
         peer_listener = _open_peer_listener(peer_listen, cluster)
         run_until_stopped(
-            serve_worker(cluster, node.directory, pool, host_name, campaign, listener, peer_listener)
+            serve_worker(cluster, node.directory, pool, host_name, campaign, listener, peer_listener, idle_timeout_s)
         )
 
 

@@ -12,8 +12,10 @@ from forkhunt.model.errors import InputError
 CONFIG_NAME: Final = "cluster.json"
 STORAGE_COUNT: Final = 3
 
-Role = Literal["reader", "worker", "admin", "coordinator", "storage"]
+Role = Literal["reader", "checker", "worker", "admin", "coordinator", "storage"]
 READERS: Final[tuple[Role, ...]] = ("reader", "admin")
+CHECKERS: Final[tuple[Role, ...]] = ("checker", "admin")
+CHECK_READERS: Final[tuple[Role, ...]] = ("checker", *READERS)
 WORKERS: Final[tuple[Role, ...]] = ("worker",)
 
 

@@ -6,6 +6,7 @@ import msgspec
 import zstandard
 
 from forkhunt.cluster.api import CampaignSpec, Decision
+from forkhunt.cluster.check_records import CheckFinished, CheckRecord
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.cluster.tasks import (
     AnalyzeTask,
@@ -98,7 +99,7 @@ class CampaignStarted(BaseRecord):
 
     `sequence_number` exceeds that of every campaign that its writer knew. A campaign that only registers
     builds which a restore has lost has `restored_sequence_number` instead, so that it supersedes no other.
-    `releases` has the highest declared release of each client.
+    `releases` has the highest declared release of each client. `tasks` replay the scenarios of failed checks.
     """
 
     id: str
@@ -110,6 +111,7 @@ class CampaignStarted(BaseRecord):
     sequence_number: int = 0
     restored_sequence_number: int = 0
     releases: tuple[tuple[str, tuple[int, ...]], ...] = ()
+    tasks: tuple[RerunTask, ...] = ()
 
 
 class CampaignClosed(BaseRecord):
@@ -202,6 +204,8 @@ class TaskCompleted(BaseRecord):
     untested_counts: dict[str, int] = {}
     check_version: int = 0
     check: FixCheck | None = None
+    # As in `Submission`.
+    setup_seconds: float = 0.0
 
 
 class TaskFailed(BaseRecord):
@@ -408,6 +412,7 @@ LogRecord = (
     | RegressionAdded
     | CampaignRetired
     | CampaignRevived
+    | CheckRecord
 )
 
 
@@ -426,8 +431,8 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
     """Return the data of a log entry. Raises `ValidationError` for one that no reader could decode."""
     data = msgspec.msgpack.encode(Envelope(RECORD_VERSION, dependencies, record))
     _decoder.decode(data)
-    # Storage nodes find the builds that they need by searching the entries for that record's tag.
-    is_plain = len(data) <= MAX_PLAIN_ENTRY_SIZE or isinstance(record, CampaignStarted)
+    # Storage nodes find the builds that they need by searching the entries for these records' tags.
+    is_plain = len(data) <= MAX_PLAIN_ENTRY_SIZE or isinstance(record, CampaignStarted | CheckFinished)
     return data if is_plain else zstandard.compress(data, 1)
 
 

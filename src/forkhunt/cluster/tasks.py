@@ -175,6 +175,8 @@ class RerunTask(BaseTask, tag="rerun", kw_only=True):
     # Unused. The tasks that earlier releases stored have this key.
     event_budget: int = 0
     needs_split: bool = False
+    # If `origin` is no other stored build set: the builds whose client names the scenarios have.
+    origin_builds: BuildSet | None = None
 
 
 class MinimizeTask(BaseTask, tag="minimize", kw_only=True):
@@ -217,6 +219,12 @@ class PollRequest(Struct):
     # The worker prefers another coordinator, which may still serve the rest of the fleet.
     is_fallback: bool = False
     release: str = RELEASE
+
+
+class Departure(Struct):
+    """`worker` has abandoned all its tasks, and polls no more."""
+
+    worker: WorkerName
 
 
 class ResultLimits(Record):
@@ -402,6 +410,8 @@ class Submission(Struct):
     build_set: BuildSet | None = None
     signature: str = ""
     release: str = RELEASE
+    # The part of `cpu_seconds` in which executors started, and loaded or compiled builds.
+    setup_seconds: CpuSeconds = 0.0
 
 
 def compress_items(items: Iterable[bytes]) -> bytes:

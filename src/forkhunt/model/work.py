@@ -299,6 +299,9 @@ class Engine(typing.Protocol):
     def take_observations(self) -> Observations:
         """Return what the tasks since the previous call saw besides their results. It must be saved too."""
 
+    def prepare_builds(self) -> None:
+        """Compile the variants of the builds that a search needs, without running any scenario."""
+
     def explore(self, request: ExploreRequest) -> ExploreResult:
         """Generate and run scenarios."""
 

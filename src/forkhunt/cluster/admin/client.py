@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
-from forkhunt.cluster import api
+from forkhunt.cluster import api, check_api
 from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.transport.errors import RequestError
@@ -17,6 +17,7 @@ from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.cluster.transport.read_tokens import TokenStore
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
+from forkhunt.model.settings import BuildSettings
 
 T = TypeVar("T")
 
@@ -117,21 +118,26 @@ class ClusterClient:
         """Return a report with its scenario."""
         return self._get(f"/v1/reports/{_quote(report)}", api.ReportDetail)
 
-    def download_build(self, digest: str, path: Path) -> None:
-        """Write a stored build to `path`."""
-        path.write_bytes(self._send_hedged("GET", f"/v1/builds/{digest}", None, TRANSFER_TIMING))
+    def download_build(self, digest: str, path: Path, check: str | None = None) -> None:
+        """Write a stored build to `path`. A checker gets only those of its failed `check`."""
+        prefix = "/v1" if check is None else f"/v1/checks/{_quote(check)}"
+        path.write_bytes(self._send_hedged("GET", f"{prefix}/builds/{digest}", None, TRANSFER_TIMING))
 
     def download_recording_part(self, digest: str) -> bytes:
         """Return a part of a large recording."""
         return self._send_hedged("GET", f"/v1/recordings/{digest}", None, TRANSFER_TIMING)
 
-    def start_campaign(self, spec: api.CampaignSpec, builds: Mapping[str, Build]) -> api.CampaignStatus:
-        """Upload those of `builds` that are not saved, and start the campaign, unless it exists."""
+    def upload_builds(self, builds: Mapping[str, Build]) -> None:
+        """Upload those of `builds` that are not saved."""
         for build in builds.values():
             path = f"/v1/builds/{build.digest}"
             status = self._send_hedged("GET", f"{path}/status", None, VERIFICATION_TIMING)
             if not msgspec.json.decode(status, type=api.BuildStatus).is_saved:
                 self._send_hedged("PUT", path, _FileBody(build.path), TRANSFER_TIMING)
+
+    def start_campaign(self, spec: api.CampaignSpec, builds: Mapping[str, Build]) -> api.CampaignStatus:
+        """Upload `builds`, and start the campaign, unless it exists."""
+        self.upload_builds(builds)
         return self._post(f"/v1/campaigns?request_id={secrets.token_hex(8)}", spec, api.CampaignStatus)
 
     def stop_campaign(self, campaign: str) -> api.CampaignStatus:
@@ -156,6 +162,32 @@ class ClusterClient:
         if request.created_at is None:
             request = msgspec.structs.replace(request, created_at=time.time())
         return self._post("/v1/decisions", request, api.Decision)
+
+    def get_build_settings(self, campaign: str, name: str) -> BuildSettings:
+        """Return the settings that a campaign's file gave its build `name`."""
+        path = f"/v1/campaigns/{_quote(campaign)}/builds/{_quote(name)}/settings"
+        return _decode_reply(self._send_hedged("GET", path, None, VERIFICATION_TIMING), BuildSettings)
+
+    def start_check(self, check: str, spec: check_api.CheckSpec) -> check_api.CheckStatus:
+        """Start the check with the id `check`, unless it exists. Its builds must have been uploaded."""
+        path, body = f"/v1/checks/{_quote(check)}", msgspec.json.encode(spec)
+        return _decode_reply(self._send_hedged("PUT", path, body, VERIFICATION_TIMING), check_api.CheckStatus)
+
+    def get_check(self, check: str) -> check_api.CheckStatus:
+        """Return the status of a check."""
+        return self._get(f"/v1/checks/{_quote(check)}", check_api.CheckStatus)
+
+    def list_checks(self, limit: int = 50) -> list[check_api.CheckStatus]:
+        """Return the running checks and the latest `limit` finished ones, oldest first."""
+        return self._get(f"/v1/checks?limit={limit}", check_api.CheckList).checks
+
+    def get_check_item(self, check: str, item: str) -> check_api.CheckItemDetail:
+        """Return a cause for which a check has failed."""
+        return self._get(f"/v1/checks/{_quote(check)}/items/{_quote(item)}", check_api.CheckItemDetail)
+
+    def cancel_check(self, check: str) -> check_api.CheckStatus:
+        """End a check, unless it has finished."""
+        return self._post(f"/v1/checks/{_quote(check)}/cancel", None, check_api.CheckStatus)
 
     def _get(self, path: str, reply_type: type[T]) -> T:
         return _decode_reply(self._send_hedged("GET", path, None, READ_TIMING), reply_type)

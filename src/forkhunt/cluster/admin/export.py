@@ -14,9 +14,10 @@ from forkhunt.model.build import Build
 
 
 class Exporter:
-    """Downloads each build at most once, into `directory`."""
+    """Downloads each build at most once, into `directory`. With a `check`, the builds are that check's."""
 
-    def __init__(self, client: ClusterClient, directory: Path):
+    def __init__(self, client: ClusterClient, directory: Path, check: str | None = None):
+        self._check = check
         self._client = client
         self._directory = directory
         self._paths: dict[str, Path] = {}
@@ -32,6 +33,17 @@ class Exporter:
             finding = self._client.get_finding(item_id, campaign, occurrence)
             forms = {"original": finding.original, "minimized": finding.minimized}
             bundle = self._create_bundle(finding.build_set, cause=finding.cause, finding_id=item_id, **forms)
+        self._write_bundle(path, bundle)
+
+    def export_check_bundle(self, item_id: str, path: Path) -> None:
+        """Write a cause for which the check has failed to `path`. It has only a minimized form."""
+        detail = self._client.get_check_item(self._check or "", item_id)
+        forms = {"original": detail.minimized, "minimized": detail.minimized}
+        self._write_bundle(
+            path, self._create_bundle(detail.build_set, cause=detail.cause, report=detail.report, **forms)
+        )
+
+    def _write_bundle(self, path: Path, bundle: Bundle) -> None:
         for digest in bundle.list_recording_parts():
             write_part(self._client.download_recording_part(digest))
         write_bundle(path, bundle)
@@ -40,7 +52,7 @@ class Exporter:
         """Return the builds of `build_set` by client name."""
         for build in build_set.builds.values():
             if build.digest not in self._paths:
-                self._client.download_build(build.digest, self._directory / build.digest)
+                self._client.download_build(build.digest, self._directory / build.digest, self._check)
                 self._paths[build.digest] = self._directory / build.digest
         return build_set.locate_builds(self._paths)
 

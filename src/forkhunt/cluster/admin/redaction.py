@@ -12,6 +12,7 @@ _PUBLIC_CODES: Final = frozenset(
     (
         "finding", "open", "stopped", "repeated_build", "minimum", "restored", "work", "rejected", "unsaved",
         "omitted_hits", "dropped_hits", "unconfirmed", "unexplained", "unavailable", "retired",
+        "cancelled",
     )
 )  # fmt: skip
 
@@ -20,7 +21,7 @@ def redact_verdict(verdict: Verdict) -> Verdict:
     """Return `verdict` without the messages of reports and failures, and without the reasons of admins."""
     return structs.replace(
         verdict,
-        reasons=list(map(_redact_reason, verdict.reasons)),
+        reasons=list(map(redact_reason, verdict.reasons)),
         waivers=list(map(_redact_decision, verdict.waivers)),
         closures=list(map(_redact_decision, verdict.closures)),
     )
@@ -41,7 +42,8 @@ def redact_report(report: ReportSummary) -> ReportSummary:
     return structs.replace(report, key="", message=HIDDEN_TEXT, locations=())
 
 
-def _redact_reason(reason: Reason) -> Reason:
+def redact_reason(reason: Reason) -> Reason:
+    """Return `reason` with a message that describes no bug."""
     fallback = reason.message if reason.code in _PUBLIC_CODES else f"{reason.code}: {HIDDEN_TEXT}"
     return structs.replace(reason, message=reason.summary or fallback)
 

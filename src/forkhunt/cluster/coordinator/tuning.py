@@ -157,6 +157,31 @@ MAX_RECENT_BATCHES: Final = 20_000
 # If this many units of a build set cannot be regenerated, the others are not tried.
 MAX_FAILED_REGENERATIONS: Final = 16
 
+# The checks of pull requests get this part of a fleet that has an open campaign.
+CHECK_SHARE: Final = 0.2
+# Each scheduling pass visits every unfinished check.
+MAX_CHECKS_PER_IDENTITY: Final = 200
+# A check gets a worker, which compiles its builds, and an executor, which loads them, for this much budget.
+CHECK_SECONDS_PER_WORKER: Final = 60.0
+CHECK_SECONDS_PER_EXECUTOR: Final = 10.0
+# A check waits this long for a worker that has its builds. Compiling them elsewhere takes longer.
+CHECK_PLACEMENT_WAIT_S: Final = 3.0
+# No task is pre-empted, so this is also how long a campaign or another team waits for an executor.
+MAX_CHECK_PART_S: Final = 12.0
+# Replays get at most this part of a budget. The first task measures their cost.
+CHECK_REPLAY_SHARE: Final = 0.5
+FIRST_CHECK_REPLAY_COUNT: Final = 4
+MAX_FAILED_CHECK_REPLAYS: Final = 16
+MAX_CHECK_REPLAYS: Final = 512
+MAX_CHECK_CANDIDATE_BACKLOG: Final = 8
+# A check that has failed looks for further causes until it has used this multiple of its budget.
+FAILED_CHECK_BUDGET_FACTOR: Final = 2
+# These bound the triage of a check whose base has a frequent bug.
+MAX_CHECK_SAMPLES: Final = 8
+MAX_CHECK_REPORTS_PER_SYMPTOM: Final = 3
+MAX_CHECK_AUDITS: Final = 2
+MAX_LISTED_CHECK_FAILURES: Final = 3
+
 # A gate query takes several iterations of the event loop, and waits for one step in each.
 FINDINGS_PER_STEP: Final = 25
 # The same for lists of campaigns, each of whose statuses visits every build set. About 30 ms.

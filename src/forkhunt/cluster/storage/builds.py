@@ -8,13 +8,14 @@ from pathlib import Path
 from typing import Final
 
 from forkhunt.cluster import records
+from forkhunt.cluster.check_records import CheckFinished
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
 from forkhunt.model.errors import UnavailableError
 
-_CAMPAIGN_TAG: Final = records.CampaignStarted.__name__.encode()
+_TAGS: Final = tuple(item.__name__.encode() for item in (records.CampaignStarted, CheckFinished))
 
 _logger = logging.getLogger(__name__)
 
@@ -24,10 +25,12 @@ def find_build_references(entries: Iterable[Entry]) -> set[str]:
     digests: set[str] = set()
     for entry in entries:
         # The search for the tag spares decoding all other records.
-        if _CAMPAIGN_TAG in entry.data:
+        if any(tag in entry.data for tag in _TAGS):
             record = records.decode_entry(entry).record
             if isinstance(record, records.CampaignStarted):
                 digests.update(build.digest for build in record.spec.build_set.builds.values())
+            elif isinstance(record, CheckFinished) and record.items:
+                digests.update(build.digest for build in record.build_set.builds.values())
     return digests
 
 
@@ -55,7 +58,7 @@ class BuildReplica:
     def add_references(self, contents: Iterable[bytes]) -> None:
         """Require the builds that the entries with `contents` name."""
         for data in contents:
-            if _CAMPAIGN_TAG in data:
+            if any(tag in data for tag in _TAGS):
                 # A record of a later release is stored too. Its builds arrive through the peers' lists.
                 with suppress(UnavailableError):
                     self._referenced |= find_build_references([Entry(0, 0, data)])

@@ -48,10 +48,10 @@ def create_certificates(directory: Path) -> None:
 
 
 def issue_certificate(directory: Path, name: str, role: Role, client: str | None = None) -> Path:
-    """Create the identity `name`. A reader with a `client` sees only that client's findings."""
+    """Create the identity `name`. With a `client`, it sees only that client's findings, or checks only it."""
     _validate_name(name)
-    if client is not None and role != "reader":
-        raise InputError(f"only a reader can be limited to a client, and the role is {role}")
+    if client is not None and role not in ("reader", "checker"):
+        raise InputError(f"only a reader or a checker can be limited to a client, and the role is {role}")
     if (directory / f"{name}.pem").exists():
         raise InputError(f"identity {name!r} already exists in {directory}")
     return _write_identity(directory, _load_authority_key(directory), name, role, client)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import socket
 import time
@@ -37,6 +38,7 @@ from forkhunt.cluster.worker.results import (
     pack_part,
     split_outcome,
 )
+from forkhunt.model.campaign import MAX_DURATION_S
 from forkhunt.model.coverage import Coverage, merge_coverage, subtract_coverage
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.work import ExploreResult, Observations
@@ -70,8 +72,9 @@ async def serve_worker(
     campaign: str | None = None,
     metrics_listener: socket.socket | None = None,
     peer_listener: socket.socket | None = None,
+    idle_timeout_s: float = math.inf,
 ) -> None:
-    """Run a worker with its cache in `directory`, which the caller has locked, until cancelled."""
+    """Run a worker with its cache in `directory`, which the caller has locked. See `Agent.run_tasks`."""
     name = f"{host_name}/{secrets.token_hex(4)}"
     async with create_session(cluster, "worker") as session, pool.run_executors(), AsyncExitStack() as stack:
         link = await stack.enter_async_context(open_link(cluster, name))
@@ -85,7 +88,10 @@ async def serve_worker(
                 tls = cluster.create_tls_context("worker", is_server=True)
                 server = serve_routes([route], listener, tls, msgspec.json, 1, request_metrics)
                 await stack.enter_async_context(server)
-        await agent.run_tasks()
+        try:
+            await agent.run_tasks(idle_timeout_s)
+        finally:
+            await link.announce_departure(name)
 
 
 class Agent:
@@ -113,6 +119,7 @@ class Agent:
         self._saved_lengths: dict[str, Lengths] = {}
         self._assignments: dict[str, Assignment] = {}
         self._prefetched_ids: set[str] = set()
+        self._last_task_at = time.monotonic()
         self._failed_build_sets: set[str] = set()
         self._suspended_count = 0
         self._consecutive_failure_count = 0
@@ -130,8 +137,16 @@ class Agent:
         self._coverage_lengths: Lengths = {}
         self._thinner = SampleThinner()
 
-    async def run_tasks(self) -> None:
-        """Run until cancelled."""
+    async def run_tasks(self, idle_timeout_s: float = math.inf) -> None:
+        """Run until cancelled, or until this worker has held no task for `idle_timeout_s`."""
+        async with asyncio.TaskGroup() as group:
+            polling = group.create_task(self._poll_tasks())
+            while (idle_s := 0.0 if self._demands else time.monotonic() - self._last_task_at) < idle_timeout_s:
+                await asyncio.sleep(min(idle_timeout_s - idle_s, MAX_DURATION_S))
+            _logger.info("no task for %g s; stopping", idle_timeout_s)
+            polling.cancel()
+
+    async def _poll_tasks(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._link.watch_coordinators())
             while True:
@@ -145,18 +160,25 @@ class Agent:
                         self._demands[task.id] = tasks.count_parts(task)
                         self._saved_lengths[task.id] = reply.lengths
                         self._assignments[task.id] = assignment
-                        self._prefetched_ids.add(task.build_set)
                         self._usage.record_event(task.build_set, "first_lease")
                         group.create_task(self._run_assignment(assignment))
-                for build_set in reply.upcoming_builds:
-                    if (build_set_id := build_set.get_id()) not in self._prefetched_ids:
-                        self._prefetched_ids.add(build_set_id)
-                        group.create_task(self._builds.prefetch_builds(build_set))
+                upcoming = {build_set.get_id(): build_set for build_set in reply.upcoming_builds}
+                assigned_ids = {assignment.task.build_set for assignment in reply.assignments}
+                for build_set_id, build_set in upcoming.items():
+                    if build_set_id not in self._prefetched_ids and build_set_id not in assigned_ids:
+                        group.create_task(self._prepare_builds(build_set))
+                self._prefetched_ids = set(upcoming)
                 if not self._count_free_executors():
                     self._has_capacity.clear()
                     with suppress(TimeoutError):
                         async with asyncio.timeout(reply.interval_s):
                             await self._has_capacity.wait()
+
+    async def _prepare_builds(self, build_set: BuildSet) -> None:
+        """Download and compile builds during the slow start of their campaign, or its rechecks."""
+        builds = await self._builds.prefetch_builds(build_set)
+        if builds and not self._demands:
+            await self._pool.prepare_builds(build_set.protocol, builds)
 
     async def collect_metrics(self) -> list[Metric]:
         """Return this worker's metrics."""
@@ -222,6 +244,8 @@ class Agent:
 
     def _release_task(self, task: tasks.Task) -> None:
         del self._demands[task.id], self._saved_lengths[task.id], self._assignments[task.id]
+        self._pool.take_setup_seconds(task.id)
+        self._last_task_at = time.monotonic()
 
     async def _run_parts(self, assignment: Assignment) -> TaskResult | None:
         """Return the merged result of all parts, or None if another worker has completed the task."""
@@ -348,6 +372,7 @@ class Agent:
         unreported = self._pool.get_unreported_cpu_seconds()
         campaign = task.campaign if isinstance(task, ExploreTask | tasks.ScenarioTask) else ""
         coverage: Coverage = {}
+        setup_seconds = self._pool.take_setup_seconds(task.id) if cpu_seconds else 0.0
         if isinstance(outcome, Explored):
             coverage = subtract_coverage(outcome.result.coverage, self._saved_coverage.get(campaign, {}))
             outcome = structs.replace(outcome, result=structs.replace(outcome.result, coverage=coverage))
@@ -357,6 +382,7 @@ class Agent:
                 submission = tasks.Submission(
                     self._name, attempt, task, part, cpu_seconds, unreported, work_seconds, required
                 )
+                submission.setup_seconds = setup_seconds
                 with self._usage.track_wait("result_upload"):
                     lengths = await self._send_submission(submission)
                 # Another part of the unit can have been saved meanwhile.

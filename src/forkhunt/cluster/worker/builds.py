@@ -69,11 +69,12 @@ class WorkerBuilds:
         finally:
             self._waiting_task_count -= 1
 
-    async def prefetch_builds(self, build_set: BuildSet) -> None:
-        """Download builds that no task needs yet. An error recurs in the first task, which reports it."""
+    async def prefetch_builds(self, build_set: BuildSet) -> dict[str, Build] | None:
+        """Return builds that no task needs yet. An error recurs in the first task, which reports it."""
         with suppress(RequestError, OSError):
             async with self._prefetch_lock:
-                await self._fetch_paths(build_set, asyncio.Lock())
+                return build_set.locate_builds(await self._fetch_paths(build_set, asyncio.Lock()))
+        return None
 
     async def _fetch_paths(self, build_set: BuildSet, poll_lock: asyncio.Lock) -> dict[str, Path]:
         digests = frozenset(build.digest for build in build_set.builds.values())

@@ -21,8 +21,9 @@ from typing import BinaryIO, Final, Generic, TypeVar
 import msgspec
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.host.processes import exit_with_parent
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Progress, encode_frame, find_full_disk
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Preparation, Progress, encode_frame, find_full_disk
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.compilation_listener import compilation_listener, mark_compilation
@@ -102,6 +103,12 @@ class JobRunner:
             traceback.print_exc()
             return tasks.Failed(f"{type(error).__name__}: {error}", observations=observations)
 
+    def prepare_builds(self, preparation: Preparation) -> tasks.Outcome:
+        """Fill the caches. An error recurs in the first task, which reports it."""
+        with suppress(Exception):
+            self._get_engine(preparation.protocol, tuple(sorted(preparation.builds.items()))).prepare_builds()
+        return tasks.Audited(None)
+
     def _create_engine(self, protocol: str, builds: tuple[tuple[str, Build], ...]) -> Engine:
         factory: Callable[[str, Mapping[str, Build]], Engine] = resolve_name(self._factory_path)
         with mark_compilation():
@@ -166,7 +173,7 @@ def _call_engine(
                 scenario_limit=task.scenario_limit,
                 options=task.options,
                 corpus=corpus,
-                coverage_share=COVERAGE_SHARE,
+                coverage_share=0.0 if is_check_id(task.campaign) else COVERAGE_SHARE,
                 campaign=task.campaign,
                 is_first=task.first_part + job.part == 0,
                 known=known,
@@ -266,11 +273,11 @@ def serve_jobs(factory_path: str) -> None:
     configure_collector()
     runner, releaser, reporter = JobRunner(factory_path), MemoryReleaser(), _ProgressReporter(replies)
     compilation_listener.set(reporter.report_compilation)
-    decoder = msgspec.msgpack.Decoder(Job, dec_hook=lambda _, path: Path(path))
+    decoder = msgspec.msgpack.Decoder(Job | Preparation, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))
         reporter.send_progress()
-        outcome = runner.run_job(job)
+        outcome = runner.run_job(job) if isinstance(job, Job) else runner.prepare_builds(job)
         try:
             frame = encode_frame(outcome)
         except (TypeError, OverflowError, UnicodeError) as error:

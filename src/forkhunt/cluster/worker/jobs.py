@@ -23,7 +23,7 @@ class FeedUpdate(msgspec.Struct):
     items: dict[int, list[bytes]]
 
 
-class Job(msgspec.Struct):
+class Job(msgspec.Struct, tag=True):
     """One engine call. A recheck or a rerun needs the `old_builds` of its origin, and their `old_digests`."""
 
     task: Task
@@ -35,6 +35,13 @@ class Job(msgspec.Struct):
     known: FeedUpdate | None = None
     old_builds: dict[str, Build] = {}
     old_digests: dict[str, str] = {}
+
+
+class Preparation(msgspec.Struct, tag=True):
+    """Loads and compiles `builds` before their first task. The reply is an empty `Audited`."""
+
+    protocol: str
+    builds: dict[str, Build]
 
 
 class Progress(msgspec.Struct, tag=True):

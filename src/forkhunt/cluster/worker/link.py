@@ -15,6 +15,7 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.cluster.tasks import (
     MAX_SOURCE_WAIT_S,
+    Departure,
     FeedPage,
     FeedRequest,
     FeedSnapshot,
@@ -56,6 +57,10 @@ POLL_MARGIN_S: Final = 3.0
 MAX_CACHED_FEED_SIZE: Final = 160 << 20
 # A larger read is slow when the coordinators are busy with such reads, and hedging would multiply them.
 MAX_HEDGED_FEED_ITEMS: Final = 100
+# A pre-empted machine has seconds left. Without a reply, its leases expire instead.
+DEPARTURE_TIMEOUT_S: Final = 2.0
+# Each check of a pull request has a small feed of its own.
+MAX_CACHED_FEED_COUNT: Final = 256
 # The share of poll intervals in which a standby coordinator is probed.
 STANDBY_PROBE_SHARE: Final = 0.15
 # A long poll for a task, one for a prefetch, and the end of a lease (builds.py).
@@ -127,6 +132,12 @@ class CoordinatorLink:
         self.poll_interval_s = reply.interval_s
         return reply
 
+    async def announce_departure(self, worker: str) -> None:
+        """Hand the leases of `worker` back, if its coordinator answers."""
+        with suppress(*REQUEST_ERRORS):
+            peer = self._poll_peers[self._index]
+            await peer.post("/v1/work/departures", Departure(worker), type(None), DEPARTURE_TIMEOUT_S)
+
     async def watch_coordinators(self) -> None:
         """Return to an earlier coordinator once it works, and stay connected to all. Runs until cancelled."""
         try:
@@ -189,7 +200,10 @@ class CoordinatorLink:
 
     def _get_feed(self, name: str) -> _CachedFeed:
         feed = self._feeds.pop(name, None) or _CachedFeed()
-        while sum(other.size for other in self._feeds.values()) > MAX_CACHED_FEED_SIZE:
+        while (
+            len(self._feeds) >= MAX_CACHED_FEED_COUNT
+            or sum(other.size for other in self._feeds.values()) > MAX_CACHED_FEED_SIZE
+        ):
             del self._feeds[next(iter(self._feeds))]
         self._feeds[name] = feed
         return feed

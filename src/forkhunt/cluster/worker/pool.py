@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 import sys
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from typing import Final, NamedTuple
@@ -14,8 +15,9 @@ import msgspec
 from forkhunt.cluster.host import disk, processes
 from forkhunt.cluster.streams import Lengths, unite_lengths
 from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Outcome, get_kind
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Progress, encode_frame
+from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Preparation, Progress, encode_frame
 from forkhunt.cluster.worker.usage import Activity, UsageMeter
+from forkhunt.model.build import Build
 
 JOB_TIMEOUT_S: Final = 3600.0
 # An executor keeps data for each build that it loaded, and a plug-in can leak. Above this, it is replaced.
@@ -47,6 +49,8 @@ class _Executor:
     def __init__(self, process: asyncio.subprocess.Process):
         self.process = process
         self._reported_cpu_seconds = 0.0
+        # The part of the last job's CPU time in which the process started, or loaded or compiled builds.
+        self.setup_seconds = 0.0
         self._first_job_memory: int | None = None
         # By field of `Job`: the feed that the process holds.
         self._feeds: dict[str, tuple[str, Lengths]] = {}
@@ -74,17 +78,23 @@ class _Executor:
         items = {key: version.items[key][sent.get(key, 0) : end] for key, end in snapshot.lengths.items()}
         return FeedUpdate(snapshot, items)
 
-    async def run_job(self, job: Job, change_activity: Callable[[Activity], None]) -> tuple[Outcome, float]:
+    async def run_job(self, job: Job | Preparation, change_activity: Callable[[Activity], None]) -> tuple[Outcome, float]:
         stdin, stdout = self.process.stdin, self.process.stdout
         if stdin is None or stdout is None:
             raise RuntimeError("the executor has no pipes")
         outcome: Outcome
+        self.setup_seconds, counted_seconds, is_setup = 0.0, 0.0, True
         try:
             async with asyncio.timeout(JOB_TIMEOUT_S):
                 stdin.write(encode_frame(job))
                 while isinstance(frame := await _read_frame(stdout), Progress):
-                    computing = "computing", get_kind(job.task)
-                    change_activity(("waiting", "compilation") if frame.is_compiling else computing)
+                    seconds = self.get_unreported_cpu_seconds()
+                    self.setup_seconds += seconds - counted_seconds if is_setup else 0.0
+                    counted_seconds, is_setup = seconds, frame.is_compiling
+                    if isinstance(job, Preparation) or frame.is_compiling:
+                        change_activity(("waiting", "compilation"))
+                    else:
+                        change_activity(("computing", get_kind(job.task)))
                 outcome = frame
         except TimeoutError:
             outcome = Failed(f"the executor gave no result in {JOB_TIMEOUT_S:g} s")
@@ -115,6 +125,8 @@ class ExecutorPool:
         self._slots = asyncio.Semaphore(size)
         self._idle: list[_Executor] = []
         self._busy: set[_Executor] = set()
+        # By task id.
+        self._setup_seconds: defaultdict[str, float] = defaultdict(float)
 
     @asynccontextmanager
     async def run_executors(self) -> AsyncIterator[None]:
@@ -130,21 +142,37 @@ class ExecutorPool:
         """Return the CPU time that the jobs in progress have used."""
         return sum(executor.get_unreported_cpu_seconds() for executor in self._busy)
 
+    def take_setup_seconds(self, task_id: str) -> float:
+        """Return and forget the `Submission.setup_seconds` of the jobs of a task."""
+        return self._setup_seconds.pop(task_id, 0.0)
+
+    async def prepare_builds(self, protocol: str, builds: dict[str, Build]) -> None:
+        """Have one executor compile `builds`. The others then find the result in the machine's cache."""
+        await self._run_on_executor(Preparation(protocol, builds), None, None)
+
     async def run_job(
         self, job: Job, corpus: FeedVersion | None, known: FeedVersion | None
     ) -> tuple[Outcome, float]:
         """Return the outcome of `job` and the CPU seconds that it took."""
+        return await self._run_on_executor(job, corpus, known)
+
+    async def _run_on_executor(
+        self, job: Job | Preparation, corpus: FeedVersion | None, known: FeedVersion | None
+    ) -> tuple[Outcome, float]:
         # A confirmation must not inherit anything from the runs before it.
-        needs_fresh_process = isinstance(job.task, ConfirmTask)
+        needs_fresh_process = isinstance(job, Job) and isinstance(job.task, ConfirmTask)
         async with self._slots:
             self._idle = [executor for executor in self._idle if executor.process.returncode is None]
             with self.usage.track_activity(("waiting", "executor_start")) as change_activity:
                 is_reused = self._idle and not needs_fresh_process
                 executor = self._idle.pop() if is_reused else await self._start_executor()
                 self._busy.add(executor)
-                job.corpus = executor.create_update("corpus", corpus)
-                job.known = executor.create_update("known", known)
+                if isinstance(job, Job):
+                    job.corpus = executor.create_update("corpus", corpus)
+                    job.known = executor.create_update("known", known)
                 outcome, cpu_seconds = await executor.run_job(job, change_activity)
+            if isinstance(job, Job):
+                self._setup_seconds[job.task.id] += executor.setup_seconds
             if isinstance(outcome, Failed) and outcome.full_directory:
                 disk.log_full_disk(outcome.full_directory)
             # An exception can leave the engine in any state.

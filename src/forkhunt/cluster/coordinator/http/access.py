@@ -5,10 +5,12 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.cluster.api import Decision, Reason, Verdict, is_report_id
+from forkhunt.cluster.check_api import CheckItem, CheckStatus
 from forkhunt.cluster.coordinator.gate.reports import list_culprits
 from forkhunt.cluster.coordinator.state.rechecks import get_declared_culprit
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
+from forkhunt.cluster.transport.serving import Identity
 from forkhunt.model.campaign import CLIENT_NAME
 from forkhunt.model.finding import Cause, Report
 
@@ -91,6 +93,30 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
         closures=[_restrict_decision(state, closure, client) for closure in verdict.closures],
         coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
     )
+
+
+def is_check_visible(status: CheckStatus, identity: Identity) -> bool:
+    """A checker sees its own checks, and a limited reader those that replace its client."""
+    if identity.role == "checker":
+        return status.actor == identity.name
+    return identity.client in (None, *status.spec.builds)
+
+
+def restrict_check(status: CheckStatus, identity: Identity) -> CheckStatus:
+    """A checker, which runs the code of any pull request, learns only of bugs that its builds have added."""
+    if identity.role != "checker" and identity.client is None:
+        return status
+    names = {identity.client} if identity.client else status.spec.builds.keys()
+
+    def restrict_item(item: CheckItem) -> CheckItem:
+        if item.status != "new":
+            return structs.replace(item, clients=(), summary=RESTRICTED_MESSAGE, locations=())
+        locations = tuple(location for location in item.locations if location.client in names)
+        summary = item.summary if locations == item.locations else item.summary.partition(" (")[0]
+        return structs.replace(item, summary=summary, locations=locations)
+
+    reasons = [structs.replace(item, message=item.summary or item.message) for item in status.reasons]
+    return structs.replace(status, items=list(map(restrict_item, status.items)), reasons=reasons)
 
 
 def _restrict_reason(state: CoordinatorState, reason: Reason, client: str) -> Reason:

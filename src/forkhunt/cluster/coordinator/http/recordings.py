@@ -5,7 +5,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from forkhunt.cluster.config import READERS, WORKERS
+from forkhunt.cluster.config import CHECK_READERS, WORKERS
 from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
@@ -35,6 +35,6 @@ def create_recording_routes(builds: BuildCache) -> list[Route]:
 
     path = f"/v1/recordings/{DIGEST_ROUTE}"
     return [
-        Route("GET", path, READERS + WORKERS, get_part),
+        Route("GET", path, CHECK_READERS + WORKERS, get_part),
         Route("PUT", path, WORKERS, put_part, MAX_BUILD_SIZE),
     ]

@@ -13,10 +13,13 @@ import msgspec
 from aiohttp import web
 
 from forkhunt.cluster import api, records
-from forkhunt.cluster.config import READERS, WORKERS, Cluster, Role
+from forkhunt.cluster.check_api import is_check_id
+from forkhunt.cluster.config import CHECK_READERS, CHECKERS, READERS, WORKERS, Cluster, Role
+from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http import access, decisions, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
+from forkhunt.cluster.coordinator.http.checks import CheckServer
 from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
 from forkhunt.cluster.coordinator.http.progress import add_progress
@@ -40,6 +43,7 @@ from forkhunt.cluster.streams import Lengths
 from forkhunt.cluster.tasks import (
     MAX_SUBMISSION_SIZE,
     RELEASE,
+    Departure,
     FeedPage,
     FeedRequest,
     PayloadRequest,
@@ -144,6 +148,9 @@ class Coordinator:
         self._token_checker = TokenChecker(self.log, state, signer)
         self._tracker = BuildTracker(len(coordinators))
         self._feeds = FeedServer(self.log, state)
+        self._checks = CheckServer(
+            self.log, state, self._builds, self._feeds, self._recorder, self.scheduler.request_pass
+        )
         self._decision_lock = asyncio.Lock()
 
     def get_routes(self) -> list[Route]:
@@ -159,8 +166,8 @@ class Coordinator:
             Route("GET", "/v1/findings", READERS, self._list_findings),
             Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
             Route("GET", f"/v1/builds/{DIGEST_ROUTE}", READERS + WORKERS, self._get_build),
-            Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", ADMINS, self._put_build, MAX_BUILD_SIZE),
-            Route("GET", f"/v1/builds/{DIGEST_ROUTE}/status", ADMINS, self._get_build_status),
+            Route("PUT", f"/v1/builds/{DIGEST_ROUTE}", CHECKERS, self._put_build, MAX_BUILD_SIZE),
+            Route("GET", f"/v1/builds/{DIGEST_ROUTE}/status", CHECKERS, self._get_build_status),
             Route("POST", "/v1/campaigns", ADMINS, self._start_campaign),
             Route("POST", "/v1/campaigns/{campaign}/stop", ADMINS, self._stop_campaign),
             Route("POST", "/v1/campaigns/{campaign}/retire", ADMINS, self._retire_campaign),
@@ -168,20 +175,22 @@ class Coordinator:
             Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
             Route("POST", "/v1/decisions", ADMINS, self._make_decision),
             Route("POST", "/v1/work/poll", WORKERS, self._serve_poll),
+            Route("POST", "/v1/work/departures", WORKERS, self._remove_worker),
             Route("POST", "/v1/work/results", WORKERS, self._record_submission),
             Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
             Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
             Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
             Route("PUT", f"/v1/work/builds/{DIGEST_ROUTE}", WORKERS, self._put_lost_build, MAX_BUILD_SIZE),
+            *self._checks.get_routes(),
             *create_recording_routes(self._builds),
         ]
         shedder = QueryShedder(self.log)
 
         def wrap_handler(route: Route) -> Route:
             handler = route.handler
-            if route.roles in (READERS, ADMINS):
+            if route.roles in (READERS, ADMINS, CHECKERS, CHECK_READERS):
                 handler = partial(self._token_checker.serve_call, handler)
-            if route.roles == READERS:
+            if route.roles in (READERS, CHECK_READERS):
                 handler = partial(shedder.serve_query, handler)
             return route._replace(handler=handler)
 
@@ -341,6 +350,7 @@ class Coordinator:
                     request_id,
                     sequence_number,
                     releases=releases,
+                    tasks=create_release_tasks(self.state, spec.build_set),
                 ),
                 call,
             )
@@ -437,6 +447,9 @@ class Coordinator:
             self._recovery.sign_assignment(assignment)
         return reply
 
+    async def _remove_worker(self, call: Call) -> None:
+        self.scheduler.remove_worker((await call.read_body(Departure)).worker)
+
     async def _record_submission(self, call: Call) -> Lengths:
         call = call._replace(request=call.request.clone(client_max_size=MAX_SUBMISSION_SIZE))
         await _require_same_release(call)
@@ -444,8 +457,11 @@ class Coordinator:
         fleet = self.scheduler.fleet
         fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
         try:
-            await self._recovery.restore_build_set(submission)
-            await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
+            if is_check_id(submission.task.build_set):
+                await self._checks.record_submission(submission)
+            else:
+                await self._recovery.restore_build_set(submission)
+                await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
         except (InputError, UnavailableError, OSError):
             raise
         except Exception as error:
@@ -467,11 +483,15 @@ class Coordinator:
 
     def _is_task_input(self, request: PayloadRequest) -> bool:
         builds = self.state.builds.get(request.build_set)
-        task = builds and reruns.find_task(self.state, builds, request.task)
+        task = reruns.find_task(self.state, builds, request.task) if builds else None
+        if check := self.state.checks.running.get(request.build_set):
+            task = check.tasks.get(request.task)
         return bool(task and request.position in get_inputs(task))
 
     async def _read_feed(self, call: Call) -> FeedPage:
         request = await call.read_body(FeedRequest)
+        if is_check_id(request.build_set):
+            return await self._checks.read_feed(request)
         if not is_task_feed(self.state, request):
             await self.log.synchronize()
             if not is_task_feed(self.state, request):

@@ -13,7 +13,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate.fixes import list_accepted_keys
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.clock import CampaignClocks
-from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet, Waiter
 from forkhunt.cluster.coordinator.scheduling.shares import Shares
 from forkhunt.cluster.coordinator.state.hints import Queue
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
@@ -26,17 +26,6 @@ from forkhunt.cluster.tasks import (
     Task,
     count_parts,
 )
-
-
-@dataclass(eq=False)
-class Waiter:
-    """A poll without a reply. `refused_at` is the end of the first pass that had no task for it."""
-
-    poll: PollRequest
-    deadline: float
-    free_count: int
-    assignments: list[Assignment] = field(default_factory=list)
-    refused_at: float = math.inf
 
 
 class TaskAssigner:
@@ -144,14 +133,10 @@ class TaskAssigner:
         known = task.known if isinstance(task, ExploreTask) else self._state.get_snapshot(task.build_set)
         assignment = Assignment(task, self._state.builds[task.build_set].build_set, known)
         if isinstance(task, RecheckTask | RerunTask):
-            assignment.origin = self._state.builds[task.origin].build_set
+            origin_builds = task.origin_builds if isinstance(task, RerunTask) else None
+            assignment.origin = origin_builds or self._state.builds[task.origin].build_set
         assignment.limits = planner.choose_result_limits(self._state, self._fleet, task, self._generator)
-        waiter.assignments.append(assignment)
-        waiter.free_count -= count_parts(task)
-        self._fleet.grant_lease(waiter.poll, task.id)
-        # Rotation spreads consecutive tasks, such as two confirmations, over the workers.
-        idle.remove(waiter)
-        idle += [waiter] if waiter.free_count > 0 else []
+        self._fleet.grant_assignment(waiter, assignment, idle)
 
     def _issue_units(
         self, campaigns: Sequence[CampaignState], idle: list[Waiter]

@@ -1,13 +1,15 @@
 """The workers that poll this coordinator, and their leases. Losing this state only repeats work."""
 
+import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, field
 from itertools import chain
 
 from forkhunt.cluster.api import WorkerStatus
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
-from forkhunt.cluster.tasks import PollRequest, get_host
+from forkhunt.cluster.tasks import Assignment, PollRequest, count_parts, get_host
 
 
 def get_checked_build_set(task_id: str) -> str | None:
@@ -15,6 +17,17 @@ def get_checked_build_set(task_id: str) -> str | None:
     if task_id.partition("-")[0] not in CHECK_KINDS:
         return None
     return "-".join(task_id.rsplit("-", 2)[1:])
+
+
+@dataclass(eq=False)
+class Waiter:
+    """A poll without a reply. `refused_at` is the end of the first pass that had no task for it."""
+
+    poll: PollRequest
+    deadline: float
+    free_count: int
+    assignments: list[Assignment] = field(default_factory=list)
+    refused_at: float = math.inf
 
 
 class Fleet:
@@ -59,7 +72,7 @@ class Fleet:
         first_poll = self._poll_count
         if poll.worker in self.workers:
             first_poll = self._poll_spans[poll.worker][0]
-            self._remove_worker(poll.worker)
+            self.remove_worker(poll.worker)
         self._poll_spans[poll.worker] = first_poll, self._poll_count
         self.workers[poll.worker] = poll
         interval_s = max(self.poll_interval_s, poll.interval_s)
@@ -96,6 +109,15 @@ class Fleet:
         poll.held.append(task_id)
         self._add_lease(task_id, poll.worker)
 
+    def grant_assignment(self, waiter: Waiter, assignment: Assignment, idle: list[Waiter]) -> None:
+        """Lease the task of `assignment` to `waiter`, which leaves `idle` if that makes it busy."""
+        waiter.assignments.append(assignment)
+        waiter.free_count -= count_parts(assignment.task)
+        self.grant_lease(waiter.poll, assignment.task.id)
+        # Rotation spreads consecutive tasks, such as two confirmations, over the workers.
+        idle.remove(waiter)
+        idle += [waiter] if waiter.free_count > 0 else []
+
     def update_cpu_seconds(self, worker: str, unreported_cpu_seconds: float) -> None:
         """Record the CPU time that the tasks in progress on `worker` have used."""
         if poll := self.workers.get(worker):
@@ -106,7 +128,7 @@ class Fleet:
         """Forget the workers that have stopped polling, and return their last polls."""
         expired = []
         while self.workers and self._deadlines[worker := next(iter(self.workers))] < now:
-            expired.append(self._remove_worker(worker))
+            expired.append(self.remove_worker(worker))
         return expired
 
     def is_suitable(
@@ -146,7 +168,8 @@ class Fleet:
             if not self._check_counts[key]:
                 del self._check_counts[key]
 
-    def _remove_worker(self, worker: str) -> PollRequest:
+    def remove_worker(self, worker: str) -> PollRequest:
+        """Forget `worker` and its leases, and return its last poll."""
         poll = self.workers.pop(worker)
         del self._poll_times[worker], self._deadlines[worker], self._poll_spans[worker]
         self.campaign_filters -= Counter([poll.campaign])

@@ -4,6 +4,7 @@ The caller applies the log's records to the state, and performs the actions in o
 pass is `ReadStarted`, a majority read, and `ReadFinished`. It ends with `Reply` actions, or `PassFailed`.
 """
 
+import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,11 +14,15 @@ from random import Random
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.check_api import get_check_id
+from forkhunt.cluster.check_records import CheckTaskFailed
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.checks.verdict import list_due_results
 from forkhunt.cluster.coordinator.scheduling import planner
-from forkhunt.cluster.coordinator.scheduling.assignment import TaskAssigner, Waiter
+from forkhunt.cluster.coordinator.scheduling.assignment import TaskAssigner
+from forkhunt.cluster.coordinator.scheduling.check_assignment import CheckAssigner
 from forkhunt.cluster.coordinator.scheduling.clock import CampaignClocks
-from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
+from forkhunt.cluster.coordinator.scheduling.fleet import Fleet, Waiter
 from forkhunt.cluster.coordinator.scheduling.retirement import list_due_retirements
 from forkhunt.cluster.coordinator.scheduling.shares import find_awaited_builds
 from forkhunt.cluster.coordinator.state import reruns
@@ -39,6 +44,13 @@ class PollAbandoned:
     """Nothing waits for the reply to `poll` any more."""
 
     poll: PollRequest
+
+
+@dataclass(frozen=True)
+class WorkerDeparted:
+    """Its leases end at once, and count as no failure of their tasks."""
+
+    worker: str
 
 
 class TimePassed:
@@ -84,14 +96,14 @@ class RequestPass:
     """Another pass can find work for the polls that still wait."""
 
 
-Event = PollArrived | PollAbandoned | TimePassed | ReadStarted | ReadFinished | PassFailed
+Event = PollArrived | PollAbandoned | WorkerDeparted | TimePassed | ReadStarted | ReadFinished | PassFailed
 Action = AppendRecord | Reply | FetchWorkers | RequestPass
 
 
 class SchedulingPolicy:
     """The actions depend only on `stream`, which its caller writes, the records and the events.
 
-    `get_wall_time` only dates the retirements, for `cluster prune`.
+    `get_wall_time` only dates retirements and the results of checks, for `cluster prune`.
     """
 
     def __init__(self, state: CoordinatorState, stream: int, get_wall_time: Callable[[], float] = float):
@@ -101,6 +113,7 @@ class SchedulingPolicy:
         self._state = state
         self._stream = stream
         self._assigner = TaskAssigner(state, self.fleet, self.clocks, stream, Random(stream))
+        self._check_assigner = CheckAssigner(state, self.fleet, stream)
         # By worker.
         self._waiters: dict[str, Waiter] = {}
         self._pass_waiters: list[Waiter] = []
@@ -125,6 +138,10 @@ class SchedulingPolicy:
                 self._add_poll(poll, now)
             case PollAbandoned(poll) if (waiter := self._waiters.get(poll.worker)) and waiter.poll is poll:
                 del self._waiters[poll.worker]
+            case WorkerDeparted(worker) if worker in self.fleet.workers:
+                self.fleet.remove_worker(worker)
+                self._waiters.pop(worker, None)
+                actions.append(RequestPass())
             case ReadStarted():
                 self._pass_waiters, self._pass_started_at = list(self._waiters.values()), now
             case ReadFinished(remote_workers):
@@ -162,9 +179,16 @@ class SchedulingPolicy:
         actions += map(AppendRecord, self._list_retirements())
         takes_over = self._can_take_over(now)
         fleet.is_complete = now >= self._fleet_complete_at
-        if idle := [waiter for waiter in waiters if waiter.free_count > 0]:
+        results = list_due_results(self._state.checks, self._get_wall_time())
+        finished_ids = {result.status.id for result in results}
+        checks = [check for check in self._state.checks.running.values() if check.id not in finished_ids]
+        self._check_assigner.start_pass(checks, now, takes_over=takes_over)
+        idle = [waiter for waiter in waiters if waiter.free_count > 0]
+        actions += map(AppendRecord, (*results, *self._check_assigner.assign_share(idle)))
+        if idle:
             units, needs_pass = self._assigner.assign_tasks(idle, now, takes_over=takes_over)
             actions += [*map(AppendRecord, units), *[RequestPass()] * needs_pass]
+        actions += map(AppendRecord, self._check_assigner.assign_spare_executors(idle))
         self.clocks.set_idle_executors((waiter.poll.campaign, waiter.free_count) for waiter in idle)
         for waiter in waiters:
             if waiter.assignments or waiter.deadline <= now:
@@ -196,6 +220,7 @@ class SchedulingPolicy:
         if self._takeover_at is None:
             busy, polls = self._state.get_activity().busy, self.fleet.workers.values()
             has_units = any(builds.get_tasks(ExploreTask) for builds in busy.values())
+            has_units = has_units or any(check.tasks for check in self._state.checks.running.values())
             must_wait = has_units or any(poll.is_fallback for poll in polls)
             # The interval that the previous coordinator gave reflects the size of the whole fleet.
             interval_s = max((poll.interval_s for poll in polls), default=0.0)
@@ -211,11 +236,12 @@ class SchedulingPolicy:
         lost = ((poll.worker, task_id) for poll in expired if self.fleet.workers for task_id in poll.held)
         return [AppendRecord(record) for item in lost if (record := self._count_lost_lease(*item))]
 
-    def _count_lost_lease(self, worker: str, task_id: str) -> records.TaskFailed | None:
+    def _count_lost_lease(self, worker: str, task_id: str) -> records.LogRecord | None:
         state = self._state
         candidates = planner.list_possible_owners(state, task_id)
         builds = next((item for item in candidates if reruns.find_task(state, item, task_id)), None)
-        if builds is None:
+        check = state.checks.running.get(get_check_id(task_id))
+        if builds is None and not (check and task_id in check.tasks):
             return None
         self._lost_leases[task_id] += 1
         if self._lost_leases[task_id] % tuning.LOST_LEASES_PER_FAILURE:
@@ -223,6 +249,8 @@ class SchedulingPolicy:
         message = f"{tuning.LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
         attempt = compute_id("attempt", self._stream, task_id, self._lost_leases[task_id])
         failure = Failed(message, is_worker_lost=True)
+        if builds is None:
+            return CheckTaskFailed(get_check_id(task_id), task_id, worker, attempt, failure)
         return records.TaskFailed(
             builds.id, task_id, worker, attempt, failure, check_version=records.CHECK_VERSION
         )

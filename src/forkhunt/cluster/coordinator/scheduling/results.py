@@ -252,6 +252,7 @@ class _SubmissionWriter:
                     self._hits,
                     candidate_ids,
                     work_seconds=submission.work_seconds,
+                    setup_seconds=submission.setup_seconds,
                     check_version=records.CHECK_VERSION,
                     **details,
                 )

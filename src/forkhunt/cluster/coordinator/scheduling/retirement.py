@@ -11,7 +11,7 @@ from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorStat
 def list_due_retirements(state: CoordinatorState) -> Iterator[BuildState]:
     """Yield one build set of each digest key that `MAX_LATER_RELEASES` active ones have followed.
 
-    Only those that started after its last close or revival count, so a reader has time to see its verdict.
+    Only those that started after its last close, revival or use as the base of a check count.
     """
     for evidence in list(state.get_activity().by_protocol.values()):
         if len(evidence.active) <= tuning.MAX_LATER_RELEASES:
@@ -21,7 +21,8 @@ def list_due_retirements(state: CoordinatorState) -> Iterator[BuildState]:
         starts = sorted(max(item.start_index for item in items) for items in campaigns.values())
         for builds in releases:
             own = campaigns[builds.id]
-            later_count = len(starts) - bisect.bisect_left(starts, max(item.active_until for item in own))
+            ends = (max(item.active_until, state.checks.base_uses.get(item.build_set, 0)) for item in own)
+            later_count = len(starts) - bisect.bisect_left(starts, max(ends))
             is_awaited = any(
                 item.close_reason is None or item.build_set in state.hints.unsettled_ids for item in own
             )

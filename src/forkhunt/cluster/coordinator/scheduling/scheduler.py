@@ -59,6 +59,10 @@ class Scheduler:
             reply.assignments, interval_s, list(upcoming_builds.values()), lengths, reply.no_task_s
         )
 
+    def remove_worker(self, worker: str) -> None:
+        """Give the tasks of a worker that has stopped to the others."""
+        self._send_event(policy.WorkerDeparted(worker))
+
     def request_pass(self) -> None:
         """Let waiting workers have the tasks that have just been added."""
         self._pass_requested.set()

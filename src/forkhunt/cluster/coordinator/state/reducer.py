@@ -11,8 +11,10 @@ from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.check_records import CheckRecord
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import findings, rechecks, report_records, reruns, retirement
+from forkhunt.cluster.coordinator.state.checks import apply_check_record
 from forkhunt.cluster.coordinator.state.corpus import evict_generations
 from forkhunt.cluster.coordinator.state.coverage import apply_coverage
 from forkhunt.cluster.coordinator.state.decision_records import apply_decision
@@ -46,6 +48,9 @@ from forkhunt.model.finding import KnownReport, ReportForm
 
 def apply_record(state: CoordinatorState, position: Position, record: records.LogRecord) -> None:
     """Update `state` with the record at `position`."""
+    if isinstance(record, CheckRecord):
+        apply_check_record(state.checks, position, record)
+        return
     all_builds = list(_list_changed_builds(state, record))
     for builds in all_builds:
         retirement.unpack_builds(state, builds)
@@ -88,6 +93,8 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             known_kinds = state.campaign_index.get_blocking_kinds(record.spec.build_set.protocol)
             has_new_kind = not known_kinds.issuperset(record.spec.gate.blocking_reports)
             _start_campaign(state, record)
+            for task in record.tasks:
+                _add_stored_task(state, stream, task)
             for builds in state.builds.values() if has_new_kind else ():
                 report_records.keep_blocking_reports(state, builds)
         case records.CampaignClosed():

@@ -118,7 +118,7 @@ def get_retirement(state: CoordinatorState, builds: BuildState) -> records.Campa
 
 def list_required_digests(state: CoordinatorState) -> set[str]:
     """Return the builds that tasks can still need: those of active build sets, and of any with evidence."""
-    return {
+    return state.checks.list_required_digests() | {
         build.digest
         for builds in state.builds.values()
         if not (builds.is_retired and _is_idle(state, builds)) or builds.has_evidence() or builds.reports

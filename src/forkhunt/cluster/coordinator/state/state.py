@@ -11,6 +11,7 @@ from msgspec import Struct, field, msgpack
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.activity import ActivityIndex, CampaignIndex
+from forkhunt.cluster.coordinator.state.checks import CheckTable
 from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
 from forkhunt.cluster.coordinator.state.fix_state import FixIndex, LegacyRecheck, Recheck
 from forkhunt.cluster.coordinator.state.hints import SchedulingHints
@@ -331,6 +332,7 @@ class CoordinatorState(Struct, dict=True):
     # By finding or report id, and the build set on which they were saved: the payloads that a recheck runs.
     reproductions: dict[str, dict[str, list[Position]]] = {}
     fixes: FixIndex = field(default_factory=FixIndex)
+    checks: CheckTable = field(default_factory=CheckTable)
     # By stream: the records that wait for the completion that gives their build set (migrations.py).
     unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
     feeds: dict[str, Feed] = {}
