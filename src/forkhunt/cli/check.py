@@ -48,7 +48,8 @@ BundleOption = Annotated[
 def run_check(
     base: Annotated[str, typer.Option(metavar="CAMPAIGN", help="A campaign id, or a campaign file.")],
     build_arguments: Annotated[
-        list[str], typer.Option("--build", metavar="NAME=FILE", help="Replaces the base's build NAME. Repeatable.")
+        list[str],
+        typer.Option("--build", metavar="NAME=FILE", help="Replaces the base's build NAME. Repeatable."),
     ],
     budget: Annotated[str, typer.Option(metavar="DURATION", help="CPU time for the search, as in 10m.")],
     fails_fast: Annotated[bool, typer.Option("--fail-fast", help="End at the first new cause.")] = False,
@@ -120,7 +121,9 @@ def list_checks(
 ) -> None:
     """List the running checks and the latest finished ones, oldest first."""
     statuses = [_select_details(status, shows_details=False) for status in client.list_checks(limit)]
-    output.print_result({"checks": statuses}, "\n".join(map(format_check_line, statuses)) or "no checks", as_json)
+    output.print_result(
+        {"checks": statuses}, "\n".join(map(format_check_line, statuses)) or "no checks", as_json
+    )
 
 
 @app.command("show")
@@ -149,7 +152,9 @@ class _ProgressPrinter:
 
     def print_status(self, status: CheckStatus) -> None:
         is_unavailable = status.verdict == "unavailable"
-        line = f"unavailable: {status.reasons[0].message}" if is_unavailable else format_check_progress(status)
+        line = (
+            f"unavailable: {status.reasons[0].message}" if is_unavailable else format_check_progress(status)
+        )
         interval_s = REPEAT_INTERVAL_S if line == self._last_line else PROGRESS_INTERVAL_S
         if time.monotonic() >= self._printed_at + interval_s:
             self._last_line, self._printed_at = line, time.monotonic()
@@ -161,8 +166,14 @@ def _select_details(status: CheckStatus, shows_details: bool) -> CheckStatus:
 
 
 def _print_check(
-    client: ClusterClient, status: CheckStatus, bundle_directory: Path | None, shows_details: bool, as_json: bool
+    client: ClusterClient,
+    status: CheckStatus,
+    bundle_directory: Path | None,
+    shows_details: bool,
+    as_json: bool,
 ) -> None:
     bundles = {} if bundle_directory is None else checks.export_bundles(client, status, bundle_directory)
     status = _select_details(status, shows_details)
-    output.print_result(msgspec.to_builtins(status) | {"bundles": bundles}, format_check(status, bundles), as_json)
+    output.print_result(
+        msgspec.to_builtins(status) | {"bundles": bundles}, format_check(status, bundles), as_json
+    )

@@ -149,7 +149,9 @@ def run_worker(
         listener = None if metrics_listen is None else create_listener(parse_address(metrics_listen))
         peer_listener = _open_peer_listener(peer_listen, cluster)
         run_until_stopped(
-            serve_worker(cluster, node.directory, pool, host_name, campaign, listener, peer_listener, idle_timeout_s)
+            serve_worker(
+                cluster, node.directory, pool, host_name, campaign, listener, peer_listener, idle_timeout_s
+            )
         )
 
 

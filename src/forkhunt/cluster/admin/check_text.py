@@ -50,7 +50,9 @@ def format_check(status: CheckStatus, bundles: Mapping[str, Path]) -> str:
         lines += [_format_item(item), *(f"  {bundles[key]}" for key in [item.id] if key in bundles)]
     if status.verdict == "failed" and not bundles:
         lines.append(f"next: forkhunt checks show {status.id} --bundle-dir bundles")
-    return "\n".join([*lines, f"verdict: {status.verdict}", *(f"  {item.message}" for item in status.reasons)])
+    return "\n".join(
+        [*lines, f"verdict: {status.verdict}", *(f"  {item.message}" for item in status.reasons)]
+    )
 
 
 def _format_item(item: CheckItem) -> str:

@@ -15,6 +15,7 @@ from forkhunt.cluster.admin.export import Exporter
 from forkhunt.cluster.admin.launcher import LocalCluster
 from forkhunt.cluster.api import BuildReference, Reason
 from forkhunt.cluster.check_api import CHECK_PREFIX, CheckSpec, CheckStatus
+from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host import disk
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.bundle import BUNDLE_SUFFIX
@@ -74,7 +75,9 @@ def wait_for_verdict(
         try:
             status, answered_at = get_status(), time.monotonic()
         except UnavailableError as error:
-            status = structs.replace(status, verdict="unavailable", reasons=[Reason("unavailable", str(error))])
+            status = structs.replace(
+                status, verdict="unavailable", reasons=[Reason("unavailable", str(error))]
+            )
     return status
 
 
@@ -102,7 +105,10 @@ def has_stopped_local_cluster(directory: Path) -> bool:
     local = LocalCluster(directory)
     storage = (node for node in local.get_nodes() if node.program == "storage")
     has_data = all((directory / node.name).is_dir() for node in storage)
-    return has_data and not any(map(local.get_process_id, local.get_nodes()))
+    if not has_data or any(map(local.get_process_id, local.get_nodes())):
+        return False
+    # A directory can be shared with servers on other machines.
+    return all(node.state == "unavailable" for node in get_node_statuses(local.cluster, "admin"))
 
 
 @contextmanager

@@ -141,8 +141,10 @@ class Agent:
         """Run until cancelled, or until this worker has held no task for `idle_timeout_s`."""
         async with asyncio.TaskGroup() as group:
             polling = group.create_task(self._poll_tasks())
-            while (idle_s := 0.0 if self._demands else time.monotonic() - self._last_task_at) < idle_timeout_s:
+            idle_s = 0.0
+            while idle_s < idle_timeout_s:
                 await asyncio.sleep(min(idle_timeout_s - idle_s, MAX_DURATION_S))
+                idle_s = 0.0 if self._demands else time.monotonic() - self._last_task_at
             _logger.info("no task for %g s; stopping", idle_timeout_s)
             polling.cancel()
 

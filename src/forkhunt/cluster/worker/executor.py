@@ -23,7 +23,15 @@ import msgspec
 from forkhunt.cluster import tasks
 from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.host.processes import exit_with_parent
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Preparation, Progress, encode_frame, find_full_disk
+from forkhunt.cluster.worker.jobs import (
+    FRAME_HEADER,
+    FeedUpdate,
+    Job,
+    Preparation,
+    Progress,
+    encode_frame,
+    find_full_disk,
+)
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.compilation_listener import compilation_listener, mark_compilation

@@ -1,7 +1,9 @@
 """What an agent and its executors exchange over pipes: MessagePack values after a length prefix."""
 
 import os
+import resource
 import struct
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final
@@ -44,10 +46,17 @@ class Preparation(msgspec.Struct, tag=True):
     builds: dict[str, Build]
 
 
+def _get_cpu_seconds() -> float:
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return time.process_time() + children.ru_utime + children.ru_stime
+
+
 class Progress(msgspec.Struct, tag=True):
     """An executor sends it before its outcome: when it starts a job, and around each compilation."""
 
     is_compiling: bool
+    # Of the executor and its reaped children, since its start.
+    cpu_seconds: float = msgspec.field(default_factory=_get_cpu_seconds)
 
 
 def find_full_disk(error: BaseException | None, get_directory: Callable[[], Path]) -> Failed | None:

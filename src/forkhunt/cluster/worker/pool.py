@@ -51,6 +51,7 @@ class _Executor:
         self._reported_cpu_seconds = 0.0
         # The part of the last job's CPU time in which the process started, or loaded or compiled builds.
         self.setup_seconds = 0.0
+        self._progress = Progress(is_compiling=True, cpu_seconds=0.0)
         self._first_job_memory: int | None = None
         # By field of `Job`: the feed that the process holds.
         self._feeds: dict[str, tuple[str, Lengths]] = {}
@@ -78,19 +79,21 @@ class _Executor:
         items = {key: version.items[key][sent.get(key, 0) : end] for key, end in snapshot.lengths.items()}
         return FeedUpdate(snapshot, items)
 
-    async def run_job(self, job: Job | Preparation, change_activity: Callable[[Activity], None]) -> tuple[Outcome, float]:
+    async def run_job(
+        self, job: Job | Preparation, change_activity: Callable[[Activity], None]
+    ) -> tuple[Outcome, float]:
         stdin, stdout = self.process.stdin, self.process.stdout
         if stdin is None or stdout is None:
             raise RuntimeError("the executor has no pipes")
         outcome: Outcome
-        self.setup_seconds, counted_seconds, is_setup = 0.0, 0.0, True
+        self.setup_seconds = 0.0
         try:
             async with asyncio.timeout(JOB_TIMEOUT_S):
                 stdin.write(encode_frame(job))
                 while isinstance(frame := await _read_frame(stdout), Progress):
-                    seconds = self.get_unreported_cpu_seconds()
-                    self.setup_seconds += seconds - counted_seconds if is_setup else 0.0
-                    counted_seconds, is_setup = seconds, frame.is_compiling
+                    if self._progress.is_compiling:
+                        self.setup_seconds += frame.cpu_seconds - self._progress.cpu_seconds
+                    self._progress = frame
                     if isinstance(job, Preparation) or frame.is_compiling:
                         change_activity(("waiting", "compilation"))
                     else:

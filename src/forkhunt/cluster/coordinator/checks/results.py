@@ -180,7 +180,9 @@ class _ResultWriter:
             self._problems.append(Reason("unreproduced", message, summary=message))
         elif minimized := analysis.minimized:
             causes = (stored.cause for stored in self._check.items.values() if not stored.symptom)
-            if not any(item and item.signature == cause.signature and can_share_id(cause, item) for item in causes):
+            if not any(
+                item and item.signature == cause.signature and can_share_id(cause, item) for item in causes
+            ):
                 form = self._log.append_payload(minimized)
                 item_id = compute_id("finding", self._check.id, form)
                 item = CheckItem(item_id, "divergence", cause.clients, cause.summary, cause.locations)
@@ -192,7 +194,9 @@ class _ResultWriter:
     def _add_report_item(self, report: Report) -> None:
         symptom, cause = _compute_symptom(report), report.cause
         for stored in (*self._check.items.values(), *self._items):
-            is_same = stored.cause and cause and cause.is_exact and compare_causes(cause, stored.cause) == "same"
+            is_same = (
+                stored.cause and cause and cause.is_exact and compare_causes(cause, stored.cause) == "same"
+            )
             is_decided = self._check.statuses.get(stored.item.id) == "new" or not report.is_blocking
             if stored.symptom == symptom and (is_same or is_decided):
                 return
@@ -208,7 +212,9 @@ class _ResultWriter:
         form = self._log.append_payload(structs.replace(report, other_scenarios=()))
         item_id = compute_id("report", self._check.id, form)
         summary = report.message.partition("\n")[0][:_MAX_MESSAGE_LENGTH]
-        item = CheckItem(item_id, report.kind, report.named_clients, summary, cause.locations if cause else ())
+        item = CheckItem(
+            item_id, report.kind, report.named_clients, summary, cause.locations if cause else ()
+        )
         self._add_item(StoredItem(item, form, compute_id("scenario", scenario), cause, symptom))
         if report.is_blocking:
             known = structs.replace(report.identity, id=item_id, form=report.form)

@@ -42,7 +42,9 @@ def needs_search(check: CheckState) -> bool:
 def is_check_over(check: CheckState) -> bool:
     """Test whether no remaining work can change the verdict, or is worth its cost."""
     spec = check.start.spec
-    has_overrun = check.budget_seconds + check.triage_seconds > tuning.FAILED_CHECK_BUDGET_FACTOR * spec.budget_s
+    has_overrun = (
+        check.budget_seconds + check.triage_seconds > tuning.FAILED_CHECK_BUDGET_FACTOR * spec.budget_s
+    )
     if (spec.fails_fast or has_overrun) and list_new_items(check):
         return True
     return not needs_search(check) and not check.list_runnable_tasks()

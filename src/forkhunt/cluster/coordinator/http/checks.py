@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from itertools import islice
 from typing import Annotated, Final
 
@@ -185,10 +185,12 @@ class CheckServer:
     async def _validate_check(self, spec: CheckSpec, base: CampaignState, identity: Identity) -> None:
         running = self._state.checks.running.values()
         if sum(check.start.actor == identity.name for check in running) >= tuning.MAX_CHECKS_PER_IDENTITY:
-            message = f"identity {identity.name} has {tuning.MAX_CHECKS_PER_IDENTITY} unfinished checks already"
+            message = (
+                f"identity {identity.name} has {tuning.MAX_CHECKS_PER_IDENTITY} unfinished checks already"
+            )
             raise RequestError(409, message)
-        if message := replace_builds(base.spec.build_set, spec).describe_repeated_build():
-            raise RequestError(400, message)
+        if repetition := replace_builds(base.spec.build_set, spec).describe_repeated_build():
+            raise RequestError(400, repetition)
         for name, build in spec.builds.items():
             path = await self._builds.fetch_build(build.digest)
             expected = base.spec.build_set.builds[name].runtime
@@ -240,7 +242,9 @@ class CheckServer:
         limit, checks = call.read_query(_ListQuery).limit, self._state.checks
         await self._log.synchronize()
         statuses = list(map(verdict.describe_check, checks.running.values()))
-        statuses += (item.status for item in await self._read_results([*islice(reversed(checks.results), limit)]))
+        statuses += (
+            item.status for item in await self._read_results([*islice(reversed(checks.results), limit)])
+        )
         visible = (item for item in statuses if access.is_check_visible(item, call.identity))
         ordered = sorted(visible, key=lambda item: (item.started_at, item.id))
         return CheckList([access.restrict_check(item, call.identity) for item in ordered])
@@ -262,7 +266,9 @@ class CheckServer:
             report = await self._log.read_payload(stored.form, Report)
             return CheckItemDetail(result.build_set, report=access.restrict_report(report, client))
         cause = stored.cause and access.restrict_cause(stored.cause, client)
-        return CheckItemDetail(result.build_set, cause, await self._log.read_payload(stored.form, Reproduction))
+        return CheckItemDetail(
+            result.build_set, cause, await self._log.read_payload(stored.form, Reproduction)
+        )
 
     async def _get_build(self, call: Call) -> web.FileResponse:
         result, digest = await self._read_failure(call), call.request.match_info["digest"]

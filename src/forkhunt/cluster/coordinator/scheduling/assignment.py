@@ -1,8 +1,6 @@
 """Gives tasks and new units to the idle executors of one scheduling pass."""
 
-import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
@@ -20,7 +18,6 @@ from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorS
 from forkhunt.cluster.tasks import (
     Assignment,
     ExploreTask,
-    PollRequest,
     RecheckTask,
     RerunTask,
     Task,

@@ -4,7 +4,6 @@ The caller applies the log's records to the state, and performs the actions in o
 pass is `ReadStarted`, a majority read, and `ReadFinished`. It ends with `Reply` actions, or `PassFailed`.
 """
 
-import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -184,7 +183,7 @@ class SchedulingPolicy:
         checks = [check for check in self._state.checks.running.values() if check.id not in finished_ids]
         self._check_assigner.start_pass(checks, now, takes_over=takes_over)
         idle = [waiter for waiter in waiters if waiter.free_count > 0]
-        actions += map(AppendRecord, (*results, *self._check_assigner.assign_share(idle)))
+        actions += [*map(AppendRecord, results), *map(AppendRecord, self._check_assigner.assign_share(idle))]
         if idle:
             units, needs_pass = self._assigner.assign_tasks(idle, now, takes_over=takes_over)
             actions += [*map(AppendRecord, units), *[RequestPass()] * needs_pass]

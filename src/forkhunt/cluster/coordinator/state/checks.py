@@ -119,8 +119,12 @@ class CheckTable(Struct):
 
     def list_required_digests(self) -> set[str]:
         """Return the builds that a task or a bundle of a check can still need."""
-        build_sets = (item for check in self.running.values() for item in (check.build_set, check.start.base.build_set))
-        return self.failed_digests.union(build.digest for item in build_sets for build in item.builds.values())
+        build_sets = (
+            item for check in self.running.values() for item in (check.build_set, check.start.base.build_set)
+        )
+        return self.failed_digests.union(
+            build.digest for item in build_sets for build in item.builds.values()
+        )
 
 
 def apply_check_record(checks: CheckTable, position: Position, record: CheckRecord) -> None:

@@ -1,0 +1,291 @@
+"""`forkhunt check` against real servers and workers, on the fake engine."""
+
+import json
+import signal
+import subprocess
+import sys
+
+import fake_engine
+import msgspec
+import pytest
+from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes, wait_until
+from fake_engine import Behavior
+from test_commands import write_campaign
+
+from forkhunt.cli.main import run_command
+from forkhunt.cluster import api, tasks
+from forkhunt.cluster.admin import checks
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.check_api import CheckSpec
+from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.files.bundle import read_bundle
+from forkhunt.model.work import ExploreResult
+
+# A unit of the fake engine takes about a millisecond.
+BUDGET_S = 0.02
+FREQUENT_BUG = Behavior("frequent", bugs={"new": 5})
+
+
+@pytest.fixture
+def base(cluster):
+    """A clean campaign, and two workers."""
+    cluster.start_worker("worker-0")
+    cluster.start_worker("worker-1")
+    campaign = cluster.start_campaign(scenario_limit=8)
+    assert cluster.wait_until_settled(campaign).verdict.verdict == "clean"
+    return campaign
+
+
+def start_check(cluster, base, behavior, client=None, budget_s=BUDGET_S, **options):
+    builds = {"alpha": fake_engine.write_builds(cluster.directory / "inputs", behavior)["alpha"]}
+    spec = CheckSpec(base, {}, budget_s, **options)
+    return checks.start_check(client or cluster.admin, checks.create_check_id(), spec, builds).id
+
+
+def wait_for_check(cluster, check):
+    return wait_until(lambda: status if (status := cluster.admin.get_check(check)).finished_at else None)
+
+
+def run_check(cluster, base, behavior, **options):
+    return wait_for_check(cluster, start_check(cluster, base, behavior, **options))
+
+
+def create_checker(cluster, name, client=None):
+    issue_certificate(cluster.directory / "tls", name, "checker", client)
+    return ClusterClient(cluster.config, name)
+
+
+def list_arguments(directory, base, behavior, *options):
+    path = fake_engine.write_builds(directory / "inputs", behavior)["alpha"].path
+    arguments = "--base", base, "--build", f"Alpha={path}", "--cluster", directory, *options
+    return ["check", "--budget", f"{BUDGET_S}s", *map(str, arguments)]
+
+
+def get_status_code(call, *arguments):
+    with pytest.raises(RequestError) as error:
+        call(*arguments)
+    return error.value.status
+
+
+def test_correct_change_passes_and_leaves_no_campaign(cluster, base, capsys):
+    assert run_command(list_arguments(cluster.directory, base, Behavior("correct"), "--json")) == 0
+    result = json.loads(capsys.readouterr().out)
+    assert (result["verdict"], result["items"], result["reasons"]) == ("passed", [], [])
+    assert BUDGET_S <= result["budget_cpu_seconds"] <= result["cpu_seconds"]
+    assert [status.id for status in cluster.admin.list_campaigns()] == [base]
+    assert [status.id for status in cluster.admin.list_checks()] == [result["id"]]
+
+
+def test_new_bug_fails_and_never_changes_the_verdict_of_the_base(cluster, base):
+    before, check = cluster.admin.get_campaign(base), start_check(cluster, base, FREQUENT_BUG)
+    while not (status := cluster.admin.get_check(check)).finished_at:
+        assert cluster.admin.get_campaign(base) == before
+    assert status.verdict == "failed"
+    assert {(item.kind, item.clients, item.status) for item in status.items} == {
+        ("divergence", ("alpha",), "new")
+    }
+    assert (cluster.admin.get_campaign(base), cluster.list_finding_ids()) == (before, [])
+
+
+def test_checker_gets_a_bundle_and_a_log_that_describes_no_bug(cluster, base, tmp_path, capsys):
+    create_checker(cluster, "alpha-ci", "alpha")
+    options = "--identity", "alpha-ci", "--fail-fast", "--bundle-dir", tmp_path / "bundles"
+    assert run_command(list_arguments(cluster.directory, base, FREQUENT_BUG, *options)) == 1
+    output = capsys.readouterr()
+    assert "verdict: failed" in output.out
+    assert "has the bug" not in output.out + output.err
+    path, *_ = (tmp_path / "bundles").iterdir()
+    assert (read_bundle(path).cause.signature, set(read_bundle(path).builds)) == ("new", {"alpha", "beta"})
+
+
+def test_bug_that_the_base_has_too_passes_and_blocks_the_base(cluster):
+    cluster.start_worker("worker-0")
+    # No scenario of its campaign diverges, and one in 1,000 of those around a finding does.
+    base = cluster.start_campaign(Behavior(bugs={"old": 1000}), scenario_limit=4)
+    assert cluster.wait_until_settled(base).verdict.verdict == "clean"
+    checker = create_checker(cluster, "ci")
+    status = run_check(cluster, base, Behavior(bugs={"old": 5}), client=checker)
+    assert (status.verdict, {item.status for item in status.items}) == ("passed", {"base"})
+    assert cluster.wait_until_settled(base).verdict.verdict == "blocked"
+    assert "old" not in msgspec.json.encode(checker.get_check(status.id).items).decode()
+
+
+def test_new_bug_fails_beside_a_frequent_bug_of_the_base(cluster):
+    cluster.start_worker("worker-0")
+    base = cluster.start_campaign(Behavior(bugs={"old": 3}), scenario_limit=40)
+    before = cluster.wait_until_settled(base)
+    status = run_check(cluster, base, Behavior(bugs={"old": 3, "new": 3}), budget_s=0.1)
+    assert status.verdict == "failed"
+    assert {(item.summary[-3:], item.status) for item in status.items} == {("old", "base"), ("new", "new")}
+    assert cluster.admin.get_campaign(base) == before
+
+
+def test_blocking_report_fails_only_if_the_base_lacks_it(cluster, base):
+    behavior = Behavior(constant_report="client_failure")
+    status = run_check(cluster, base, behavior)
+    assert (status.verdict, {item.kind for item in status.items}) == ("failed", {"client_failure"})
+    faulty_base = cluster.start_campaign(behavior, scenario_limit=4)
+    status = run_check(cluster, faulty_base, msgspec.structs.replace(behavior, name="next"))
+    assert (status.verdict, {item.status for item in status.items}) == ("passed", {"base"})
+    assert run_check(cluster, base, Behavior(defect="stalls")).verdict == "passed"
+
+
+def test_later_release_and_later_commit_replay_the_scenario_of_a_failed_check(cluster, base):
+    status = run_check(cluster, base, FREQUENT_BUG, change="7")
+    scenario = cluster.admin.get_check_item(status.id, status.items[0].id).minimized.scenario
+    # Only that scenario shows the bug now.
+    rare_bug = Behavior(witnesses={scenario.decode(): "new"})
+    assert run_check(cluster, base, rare_bug, change="7").verdict == "failed"
+    correct = cluster.start_campaign(Behavior("correct"), scenario_limit=4)
+    settled = cluster.wait_until_settled(correct)
+    assert (settled.verdict.verdict, "recheck" in settled.cpu_seconds) == ("clean", False)
+    release = cluster.start_campaign(rare_bug, scenario_limit=4)
+    assert cluster.wait_until_settled(release).verdict.verdict == "blocked"
+
+
+def test_change_that_brings_a_fixed_bug_back_fails(cluster):
+    cluster.start_worker("worker-0")
+    cluster.wait_until_settled(cluster.start_campaign(Behavior(bugs={"old": 5}), scenario_limit=40))
+    scenario = cluster.admin.get_finding(*cluster.list_finding_ids()).minimized.scenario
+    base = cluster.start_campaign(scenario_limit=4)
+    status = run_check(cluster, base, Behavior(witnesses={scenario.decode(): "old"}))
+    assert (status.verdict, status.replayed_count) == ("failed", 1)
+
+
+@pytest.mark.parametrize(
+    ("behavior", "code"),
+    [
+        (Behavior(defect="unloadable"), "build_error"),
+        (Behavior(defect="crashes"), "quarantined"),
+        (Behavior(defect="never_finalizes"), "minimum"),
+        (Behavior(bugs={"new": 5}, defect="fails_analysis"), "unreproduced"),
+        (Behavior(bugs={"new": 5}, defect="fails_replays"), "unconfirmed"),
+    ],
+)
+def test_missing_evidence_never_passes(cluster, base, behavior, code):
+    status = run_check(cluster, base, behavior)
+    # A failed replay is also a report of nondeterminism, which the base lacks.
+    is_nondeterministic = {item.kind for item in status.items if item.status == "new"} == {"nondeterminism"}
+    assert (status.verdict, code in get_codes(status)) == ("incomplete", True) or is_nondeterministic
+    assert is_nondeterministic == behavior.defect.startswith("fails_")
+
+
+def test_nondeterministic_build_fails(cluster, base):
+    status = run_check(cluster, base, Behavior(defect="fails_audits"))
+    assert (status.verdict, {item.kind for item in status.items}) == ("failed", {"nondeterminism"})
+
+
+def test_check_of_the_builds_of_a_release_makes_no_clean_stale(cluster, worker):
+    release = worker.run_clean_campaign()
+    check = start_check(cluster, release, Behavior())
+    unit = worker.take_task(tasks.ExploreTask)
+    cluster.admin.cancel_check(check)
+    candidate = fake_engine.create_reproduction(b"late", "bug")
+    worker.submit_outcome(
+        unit, tasks.Explored(ExploreResult(fake_engine.create_statistics(1), candidates=(candidate,)))
+    )
+    assert cluster.admin.get_campaign(release).task_counts == {"analyze": 1}
+
+
+def test_newer_commit_cancels_only_the_check_of_its_own_change(cluster):
+    base, checker = cluster.start_campaign(scenario_limit=4), create_checker(cluster, "ci")
+    older = start_check(cluster, base, Behavior("1"), change="7")
+    others = [
+        start_check(cluster, base, Behavior("2"), change="8"),
+        start_check(cluster, base, Behavior("3")),
+        start_check(cluster, base, Behavior("4")),
+        start_check(cluster, base, Behavior("5"), checker, change="7"),
+        newer := start_check(cluster, base, Behavior("6"), change="7"),
+    ]
+    status = cluster.admin.get_check(older)
+    assert (status.verdict, [item.message for item in status.reasons]) == (
+        "incomplete",
+        [f"{newer} replaces it"],
+    )
+    assert [item.id for item in cluster.admin.list_checks() if not item.finished_at] == others
+
+
+def test_checker_can_only_start_read_and_cancel_its_own_checks(cluster, monkeypatch):
+    base = cluster.start_campaign(scenario_limit=4)
+    checker, limited = create_checker(cluster, "ci"), create_checker(cluster, "beta-ci", "beta")
+    own, foreign = (
+        start_check(cluster, base, Behavior("1"), checker),
+        start_check(cluster, base, Behavior("2")),
+    )
+    assert [status.id for status in checker.list_checks()] == [own]
+    assert [get_status_code(call, foreign) for call in (checker.get_check, checker.cancel_check)] == [404] * 2
+    for action in ("waive", "close"):
+        request = api.DecisionRequest("1", action, "subject", "a reason", base)
+        assert get_status_code(checker.make_decision, request) == 403
+    for call in (checker.stop_campaign, checker.get_campaign, checker.list_reports, checker.get_finding):
+        assert get_status_code(call, base) == 403
+    spec = cluster.admin.get_campaign(base).spec
+    assert get_status_code(checker.start_campaign, spec, {}) == 403
+    path, digest = cluster.directory / "download", spec.build_set.builds["beta"].digest
+    assert [get_status_code(checker.download_build, digest, path, item) for item in (None, own)] == [403, 404]
+    assert get_status_code(start_check, cluster, base, Behavior("3"), limited) == 403
+    reader = ClusterClient(cluster.config, "reader")
+    assert get_status_code(reader.cancel_check, own) == 403
+    assert len(reader.list_checks()) == 2
+    monkeypatch.setattr(tuning, "MAX_CHECKS_PER_IDENTITY", 1)
+    assert get_status_code(start_check, cluster, base, Behavior("4"), checker) == 409
+    assert get_codes(checker.cancel_check(own)) == {"cancelled"}
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--build", "gamma={path}"], "has no build 'gamma'; expected one of alpha, beta"),
+        (["--build", "beta={path}"], "have the same digest"),
+        (["--build", "alpha={path}"], "names 'alpha' twice"),
+        (["--build", "{path}"], "expected NAME=FILE"),
+        (["--build", "beta=missing.wasm"], "does not exist"),
+        (["--base", "campaign-0"], "campaign 'campaign-0' does not exist"),
+        (["--budget", "10"], "invalid duration"),
+    ],
+)
+def test_bad_input_starts_no_check(cluster, capsys, options, message):
+    arguments = list_arguments(cluster.directory, cluster.start_campaign(scenario_limit=4), Behavior("1"))
+    path = arguments[arguments.index("--build") + 1].partition("=")[2]
+    assert run_command([*arguments, *(item.format(path=path) for item in options)]) == 2
+    assert (message in capsys.readouterr().err, cluster.admin.list_checks()) == (True, [])
+
+
+def test_timeout_and_sigterm_cancel_the_check(cluster):
+    arguments = list_arguments(cluster.directory, cluster.start_campaign(scenario_limit=4), Behavior("1"))
+    assert run_command([*arguments, "--timeout", "0.1s"]) == 3
+    with subprocess.Popen([sys.executable, "-m", "forkhunt", *arguments]) as process:
+        wait_until(lambda: len(cluster.admin.list_checks()) == 2)
+        process.send_signal(signal.SIGTERM)
+    assert process.returncode == 130
+    assert [get_codes(status) for status in cluster.admin.list_checks()] == [{"cancelled"}] * 2
+
+
+def test_check_survives_the_restart_of_all_coordinators(cluster, worker):
+    base = worker.run_clean_campaign()
+    check = start_check(cluster, base, FREQUENT_BUG)
+    worker.take_task(tasks.ExploreTask)
+    cluster.stop_nodes(*COORDINATORS)
+    cluster.start_nodes(*COORDINATORS)
+    cluster.start_worker("worker-0")
+    status = wait_for_check(cluster, check)
+    assert status.verdict == "failed"
+    assert all(cluster.connect_client(name).get_check(check) == status for name in COORDINATORS)
+
+
+def test_unreachable_cluster_exits_with_4(cluster):
+    arguments = list_arguments(cluster.directory, cluster.start_campaign(scenario_limit=4), Behavior("1"))
+    cluster.stop_nodes(*COORDINATORS, *STORAGE_NODES)
+    assert run_command([*arguments, "--coordinator", str(cluster.addresses["coordinator-0"])]) == 4
+
+
+def test_check_starts_the_cluster_of_a_data_directory(tmp_path):
+    directory, options = tmp_path / "data", ["--engine", fake_engine.FACTORY, "--jobs", "2"]
+    path = write_campaign(tmp_path, Behavior())
+    command = [sys.executable, "-m", "forkhunt"]
+    subprocess.run([*command, "run", path, "--data-dir", directory, *options], check=True)
+    arguments = list_arguments(directory, path, FREQUENT_BUG, "--fail-fast", *options)
+    assert subprocess.run([*command, *arguments], check=False).returncode == 1
+    assert checks.has_stopped_local_cluster(directory)
