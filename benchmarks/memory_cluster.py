@@ -11,6 +11,10 @@ from typing import Any, TypeVar
 import msgspec
 
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.check_api import CheckSpec, CheckStatus, is_check_id
+from forkhunt.cluster.check_records import CheckStarted
+from forkhunt.cluster.coordinator.checks.results import append_result
+from forkhunt.cluster.coordinator.checks.verdict import describe_check
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http import views
 from forkhunt.cluster.coordinator.scheduling import policy
@@ -68,7 +72,7 @@ class MemoryCluster:
         self.now = 0.0
         self.state = CoordinatorState()
         self.log = MemoryLog(self.state)
-        self.policy = policy.SchedulingPolicy(self.state, STREAM)
+        self.policy = policy.SchedulingPolicy(self.state, STREAM, lambda: self.now)
         self.pass_count = 0
         self._recorder = ResultRecorder(self.log, self.state)
         # By worker.
@@ -86,6 +90,20 @@ class MemoryCluster:
     def get_status(self, campaign_id: str) -> api.CampaignStatus:
         campaign = self.state.campaigns[campaign_id]
         return views.describe_campaign(self.state, campaign, gate.evaluate_gate(self.state, campaign), None)
+
+    def start_check(self, spec: CheckSpec, actor: str) -> str:
+        """The findings of its trials do not reach the base."""
+        state = self.state
+        base, number = state.campaigns[spec.base], len(state.checks.running) + len(state.checks.results) + 1
+        corpus, check_id = state.get_snapshot(state.get_corpus_feed(base)), f"check-{number:016x}"
+        base_fields = base.spec, base.build_set, corpus, len(state.campaigns)
+        self.save_record(CheckStarted(check_id, spec, actor, self.now, number, *base_fields))
+        return check_id
+
+    def get_check(self, check_id: str) -> CheckStatus:
+        if check := self.state.checks.running.get(check_id):
+            return describe_check(check)
+        return self.log.records[self.state.checks.results[check_id].index].status
 
     def poll_tasks(self, worker: str, executor_count: int, free_count: int) -> list[tasks.Assignment]:
         """Poll without waiting, and again while the policy requests another pass."""
@@ -105,7 +123,11 @@ class MemoryCluster:
     def submit_outcome(self, worker: str, task: tasks.Task, outcome: tasks.Outcome, seconds: float) -> None:
         attempt = str(len(self.log.records))
         submission = tasks.Submission(worker, attempt, task, outcome, seconds, work_seconds=seconds)
-        run_coroutine(self._recorder.record_submission(submission, 0.0))
+        if not is_check_id(task.build_set):
+            run_coroutine(self._recorder.record_submission(submission, 0.0))
+        elif check := self.state.checks.running.get(task.build_set):
+            append_result(self.log, check, submission)
+            self.log.apply_records()
         del self._held[worker][task.id]
 
     def run_until_idle(

@@ -2,6 +2,7 @@
 
 import { fetchJson, summarizeError } from "./api.js";
 import { renderTimeline } from "./charts.js";
+import { renderChecks } from "./checks.js";
 import { getElement, setChildren, setOptions } from "./dom.js";
 import { bindFindingControls, fetchFindingPage, renderFindings, updateOwners } from "./findings.js";
 import { formatCampaign } from "./format.js";
@@ -14,6 +15,7 @@ import { createLink, pushView, readView, replaceView } from "./view.js";
 const REFRESH_INTERVAL_MS = 2000;
 // Each status takes the coordinator time for every set of builds that it has.
 const MAX_LISTED_CAMPAIGNS = 50;
+const MAX_LISTED_CHECKS = 20;
 
 // Each refresh aborts the previous one, so a late reply cannot overwrite a newer one.
 let controller = new AbortController();
@@ -91,6 +93,7 @@ async function updateCampaign(signal) {
     updatePanel("timeline", signal, async () => renderTimeline(await fetchPart("timeline"), campaign.is_settled)),
     updatePanel("findings", signal, async () => renderFindings(await groups, campaign)),
     updatePanel("reports", signal, async () => renderReports(await reports, campaign)),
+    updatePanel("checks", signal, async () => renderChecks(await fetchJson(`checks?limit=${MAX_LISTED_CHECKS}`, signal))),
     updatePanel("owners", signal, async () => updateOwners(fetchPart, await groups, await reports, campaign)),
   ]);
 }
