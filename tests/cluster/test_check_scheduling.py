@@ -7,10 +7,10 @@ from collections import Counter
 from itertools import count
 
 import pytest
-from benchmarks.fleet_results import CLIENT_NAMES, create_builds, create_spec, simulate_task
-from benchmarks.memory_cluster import MemoryCluster
 from msgspec import msgpack, structs
 
+from benchmarks.fleet_results import CLIENT_NAMES, create_builds, create_spec, simulate_task
+from benchmarks.memory_cluster import MemoryCluster
 from forkhunt.cluster import check_records, records, tasks
 from forkhunt.cluster.check_api import CheckSpec, is_check_id
 from forkhunt.cluster.coordinator.state.checks import CheckTable, apply_check_record
@@ -110,7 +110,10 @@ def test_lost_workers_cost_a_check_none_of_its_budget():
     for worker in simulation.check_workers[check_id]:
         del simulation.workers[worker]
     status = simulation.wait_for_check(check_id)
-    assert (status.verdict, status.budget_cpu_seconds) == ("passed", pytest.approx(simulation.usage["checks"], abs=1))
+    assert (status.verdict, status.budget_cpu_seconds) == (
+        "passed",
+        pytest.approx(simulation.usage["checks"], abs=1),
+    )
     assert 300 <= status.budget_cpu_seconds < 310
 
 

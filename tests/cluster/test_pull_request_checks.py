@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import fake_engine
 import msgspec
@@ -15,6 +16,7 @@ from test_commands import write_campaign
 from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin import checks
+from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.check_api import CheckSpec
 from forkhunt.cluster.coordinator import tuning
@@ -273,6 +275,17 @@ def test_check_survives_the_restart_of_all_coordinators(cluster, worker):
     status = wait_for_check(cluster, check)
     assert status.verdict == "failed"
     assert all(cluster.connect_client(name).get_check(check) == status for name in COORDINATORS)
+
+
+def test_backup_has_the_bundle_of_a_failed_check(stopped_cluster, tmp_path):
+    cluster = stopped_cluster
+    restore_backup(Path(__file__).parent / "fixtures/version-1-checks", cluster.directory / "storage-0")
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    [status] = cluster.admin.list_checks()
+    [path] = checks.export_bundles(cluster.admin, status, tmp_path / "bundles").values()
+    assert read_bundle(path).minimized == fake_engine.create_reproduction(b"minimized", "new", 2)
+    assert [item.task_counts for item in cluster.admin.list_campaigns()] == [{}, {"rerun": 1}]
 
 
 def test_unreachable_cluster_exits_with_4(cluster):

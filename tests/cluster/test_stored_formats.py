@@ -33,6 +33,7 @@ VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
 RERUNS = VERSION_1.with_name("version-1-reruns")
 OMITTED_HITS = VERSION_1.with_name("version-1-omitted-hits")
 CLOSURES = VERSION_1.with_name("version-1-closures")
+CHECKS = VERSION_1.with_name("version-1-checks")
 RETIREMENT = VERSION_1.with_name("version-1-retirement")
 
 
@@ -61,6 +62,7 @@ def test_fixtures_have_every_record_type():
         *read_entries(VERSION_1),
         *read_entries(RERUNS),
         *read_entries(OMITTED_HITS),
+        *read_entries(CHECKS),
         *read_entries(CLOSURES),
         *read_entries(RETIREMENT),
     ]
