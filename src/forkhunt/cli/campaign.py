@@ -26,12 +26,13 @@ def start_campaign(
     client: ClusterClient,
     duration: options.DurationOption = None,
     scenario_count: options.ScenariosOption = None,
+    core_hours: options.CoreHoursOption = None,
     seed: options.SeedOption = None,
     strategy: options.StrategyOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Upload the builds, start the campaign and print its id. An equal campaign is not started twice."""
-    spec, builds = campaigns.load_spec(path, duration, scenario_count, seed, strategy)
+    spec, builds = campaigns.load_spec(path, duration, scenario_count, seed, strategy, core_hours)
     status = client.start_campaign(spec, builds)
     if status.close_reason is not None:
         output.print_progress("this campaign has already closed; another seed starts a new one")

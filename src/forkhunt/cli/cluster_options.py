@@ -55,6 +55,9 @@ DurationOption = Annotated[
 ScenariosOption = Annotated[
     int | None, typer.Option("--scenarios", min=1, max=MAX_SEED, help="How many scenarios to generate.")
 ]
+CoreHoursOption = Annotated[
+    float | None, typer.Option("--core-hours", help="How much CPU time to search, on any size of fleet.")
+]
 SeedOption = Annotated[
     int | None, typer.Option("--seed", min=0, max=MAX_SEED, help="The seed of the search.")
 ]

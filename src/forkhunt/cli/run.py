@@ -54,6 +54,7 @@ def run_campaign_file(
     job_count: options.JobsOption = None,
     duration: options.DurationOption = None,
     scenario_count: options.ScenariosOption = None,
+    core_hours: options.CoreHoursOption = None,
     seed: options.SeedOption = None,
     strategy: options.StrategyOption = None,
     engine: options.EngineOption = DEFAULT_ENGINE,
@@ -77,6 +78,7 @@ def run_campaign_file(
         seed,
         strategy,
         engine,
+        core_hours=core_hours,
         shows_details=shows_details,
     )
     if sys.stdout.isatty():
@@ -102,12 +104,15 @@ def run_with_progress(
     strategy: str | None = None,
     engine: str = DEFAULT_ENGINE,
     *,
+    core_hours: float | None = None,
     shows_details: bool = False,
 ) -> CampaignResult:
     """Run the campaign file at `path` on a local cluster, with progress on stderr."""
-    spec, builds = load_spec(path, duration, scenario_count, seed, strategy)
-    if spec.duration_s is None and spec.scenario_limit is None:
-        raise InputError(f"{path} sets neither duration nor scenarios; give --duration or --scenarios")
+    spec, builds = load_spec(path, duration, scenario_count, seed, strategy, core_hours)
+    if (spec.duration_s, spec.scenario_limit, spec.core_hours) == (None, None, None):
+        raise InputError(
+            f"{path} sets neither duration nor scenarios; give --duration, --scenarios or --core-hours"
+        )
     job_count = job_count or get_core_count()
     output.print_progress(f"{spec.get_id()}: {', '.join(builds)} on {job_count} executors")
     printer = ProgressPrinter(shows_details=shows_details)

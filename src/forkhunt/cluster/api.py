@@ -10,7 +10,7 @@ from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.timeline import Bucket
 from forkhunt.model.build import Build, RuntimeName
-from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, GateOptions
+from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, CoreHours, GateOptions
 from forkhunt.model.coverage import CodeSet
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
@@ -87,7 +87,7 @@ class BuildSet(Record):
 
 
 class CampaignSpec(Record):
-    """Everything that defines a campaign. With neither limit, it runs until it is stopped."""
+    """Everything that defines a campaign. Without a limit, it runs until it is stopped."""
 
     build_set: BuildSet
     duration_s: Annotated[float, Meta(gt=0, le=MAX_DURATION_S)] | None = None
@@ -95,6 +95,7 @@ class CampaignSpec(Record):
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
     search: SearchOptions = SearchOptions()
     gate: GateOptions = GateOptions()
+    core_hours: CoreHours | None = None
 
     def get_id(self) -> str:
         """Return the campaign's id. Starting an equal campaign again therefore resumes it."""
@@ -102,6 +103,7 @@ class CampaignSpec(Record):
             "build_set": self.build_set,
             "duration_s": self.duration_s and float(self.duration_s),
             "scenario_limit": self.scenario_limit,
+            "core_hours": self.core_hours and float(self.core_hours),
             "seed": self.seed,
         }
         options = {"search": _list_changed_options(self.search), "gate": _list_changed_options(self.gate)}
@@ -233,6 +235,8 @@ class CampaignStatus(Struct):
     activity: str = ""
     progress: float | None = None
     remaining_s: float | None = None
+    # What counts toward `core_hours`: `unit_cpu_seconds` without compilation and submitted scenarios.
+    search_cpu_seconds: float = 0.0
 
 
 class CampaignList(Struct):

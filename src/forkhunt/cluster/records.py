@@ -38,7 +38,7 @@ FIRST_CLOSURE_CHECK_VERSION: Final = 5
 # A larger entry holds scenarios, and is stored as a Zstandard frame.
 MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
-CloseReason = Literal["duration", "scenarios", "stopped", "failures"]
+CloseReason = Literal["duration", "scenarios", "core_hours", "stopped", "failures"]
 
 
 class Occurrence(Record):

@@ -23,6 +23,7 @@ MIN_NODES: Final = 4
 MIN_DAEMON_NODES: Final = 3
 MAX_SEED: Final = (1 << 63) - 1
 MAX_DURATION_S: Final = 365 * 86_400
+MAX_CORE_HOURS: Final = 1e9
 
 CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
 _UNIT_SECONDS: Final = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
@@ -30,6 +31,7 @@ _DURATION_TERM: Final = re.compile(
     r"(\d{1,12}(?:\.\d{1,9})?)\s*(d(?:ays?)?|h(?:ours?|rs?)?|m(?:inutes?|ins?)?|s(?:econds?|ecs?)?)\s*"
 )
 
+CoreHours = Annotated[float, Meta(gt=0, le=MAX_CORE_HOURS)]
 Minimum = Annotated[int, Meta(ge=1, le=MAX_SEED)]
 
 
@@ -61,12 +63,13 @@ class GateOptions(Record):
 
 
 class Campaign(Record, kw_only=True):
-    """`builds` is keyed by client name. At most one of `duration` and `scenarios` is set."""
+    """`builds` is keyed by client name. At most one of `duration`, `scenarios` and `core_hours` is set."""
 
     version: int
     protocol: str
     duration: str | None = None
     scenarios: Minimum | None = None
+    core_hours: CoreHours | None = None
     seed: Annotated[int, Meta(ge=0, le=MAX_SEED)] = 0
     builds: dict[str, BuildFile]
     execution: ExecutionOptions = ExecutionOptions()
@@ -206,6 +209,8 @@ def _convert_builds(value: object, shared: dict[str, Any] | None) -> dict[str, B
 
 
 def _normalize_duration(campaign: Campaign) -> str | None:
+    if campaign.core_hours is not None and (campaign.duration, campaign.scenarios) != (None, None):
+        raise FieldError(("core_hours",), "set only one of duration, scenarios and core_hours")
     if campaign.duration is None:
         return None
     if campaign.scenarios is not None:

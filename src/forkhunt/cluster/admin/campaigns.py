@@ -20,7 +20,7 @@ from forkhunt.cluster.api import (
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
-from forkhunt.model.campaign import Campaign, parse_duration
+from forkhunt.model.campaign import MAX_CORE_HOURS, Campaign, parse_duration
 from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import encode_scenario
@@ -33,10 +33,17 @@ def load_spec(
     scenario_count: int | None = None,
     seed: int | None = None,
     strategy: str | None = None,
+    core_hours: float | None = None,
 ) -> tuple[CampaignSpec, dict[str, Build]]:
-    """Return the campaign at `path` and its builds. Either limit replaces both limits of the file."""
+    """Return the campaign at `path` and its builds. Any limit replaces that of the file."""
     if duration is not None and scenario_count is not None:
         raise InputError("give either --duration or --scenarios, not both")
+    if core_hours is not None and (duration, scenario_count) != (None, None):
+        raise InputError("give only one of --duration, --scenarios and --core-hours")
+    if core_hours is not None and not 0 < core_hours <= MAX_CORE_HOURS:
+        raise InputError(
+            f"--core-hours {core_hours:g} is out of range: expected over 0, up to {MAX_CORE_HOURS:g}"
+        )
     campaign, builds = load_campaign(path, needs_distinct_builds=True)
     search = campaign.search
     if strategy is not None:
@@ -46,8 +53,8 @@ def load_spec(
             )
         search = msgspec.structs.replace(search, strategy=strategy.lower())
     duration_s = None if duration is None else parse_duration(duration)
-    if duration_s is None and scenario_count is None:
-        duration_s, scenario_count = campaign.duration_s, campaign.scenarios
+    if (duration_s, scenario_count, core_hours) == (None, None, None):
+        duration_s, scenario_count, core_hours = campaign.duration_s, campaign.scenarios, campaign.core_hours
     build_set = create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds)
     if any(
         build.daemon and (build.daemon.requests or build.daemon.membership)
@@ -55,7 +62,9 @@ def load_spec(
     ):
         _try_requests(path, campaign, builds)
     seed = campaign.seed if seed is None else seed
-    return CampaignSpec(build_set, duration_s, scenario_count, seed, search, campaign.gate), builds
+    return CampaignSpec(
+        build_set, duration_s, scenario_count, seed, search, campaign.gate, core_hours
+    ), builds
 
 
 def _try_requests(path: Path, campaign: Campaign, builds: Mapping[str, Build]) -> None:

@@ -151,7 +151,13 @@ def _create_file_query(client: ClusterClient, path: Path, accepts_related: bool)
     build_set = create_build_set(campaign.protocol, 0, builds)
     digest_key = build_set.get_digest_key()
     expected = CampaignSpec(
-        build_set, campaign.duration_s, campaign.scenarios, campaign.seed, campaign.search, campaign.gate
+        build_set,
+        campaign.duration_s,
+        campaign.scenarios,
+        campaign.seed,
+        campaign.search,
+        campaign.gate,
+        campaign.core_hours,
     )
 
     def find_file_campaign() -> Reply:
@@ -183,6 +189,7 @@ def _list_differences(actual: CampaignSpec, expected: CampaignSpec) -> list[str]
         "client names": (actual.build_set.builds, expected.build_set.builds),
         "duration": (actual.duration_s, expected.duration_s),
         "scenarios": (actual.scenario_limit, expected.scenario_limit),
+        "core_hours": (actual.core_hours, expected.core_hours),
         "seed": (actual.seed, expected.seed),
         "search": (actual.search, expected.search),
         "gate": (actual.gate, expected.gate),

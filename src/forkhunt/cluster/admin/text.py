@@ -126,6 +126,8 @@ def format_progress(status: CampaignStatus) -> str:
     scenarios = f"{status.statistics.scenario_count:,}" + (
         f"/{spec.scenario_limit:,}" if spec.scenario_limit else ""
     )
+    if spec.core_hours:
+        scenarios = f"{status.search_cpu_seconds / 3600:,.2f}/{spec.core_hours:,.10g} core-hours, {scenarios}"
     tasks = ", ".join(f"{count} {kind}" for kind, count in sorted(status.task_counts.items()))
     state = "running" if status.close_reason is None else "finished" if status.is_settled else "finishing"
     return (

@@ -21,7 +21,8 @@ const dateFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "nu
 
 export const formatDate = (seconds) => dateFormat.format(1000 * seconds);
 
-export function formatLimit({ duration_s: duration, scenario_limit: scenarioLimit }) {
+export function formatLimit({ duration_s: duration, scenario_limit: scenarioLimit, core_hours: coreHours }) {
+  if (coreHours) return formatQuantity(coreHours, "core-hour");
   return duration ? formatDuration(duration) : scenarioLimit ? formatQuantity(scenarioLimit, "scenario") : "no limit";
 }
 

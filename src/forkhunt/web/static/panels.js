@@ -10,6 +10,7 @@ const SECONDS_PER_YEAR = 365 * 86400;
 const CLOSE_REASONS = {
   duration: "its duration is used up",
   scenarios: "all scenarios have run",
+  core_hours: "its core-hours are used up",
   stopped: "an admin stopped it",
   failures: "its units failed",
 };

@@ -189,6 +189,8 @@ def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
         progress = f"other work had used up its duration; core-seconds of search missing: {missing_s:,}"
     elif spec.duration_s is not None:
         progress = f"{campaign.elapsed_s:,.0f} of {spec.duration_s:,.10g} s"
+    elif spec.core_hours is not None:
+        progress = f"{campaign.search_cpu_seconds / 3600:,.4g} of {spec.core_hours:,.10g} core-hours"
     elif spec.scenario_limit is not None:
         progress = f"{campaign.explored_count:,} of {spec.scenario_limit:,} scenarios"
     else:

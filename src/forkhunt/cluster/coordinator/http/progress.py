@@ -23,6 +23,8 @@ def add_progress(state: CoordinatorState, status: CampaignStatus) -> CampaignSta
     if spec.duration_s:
         progress = min(1.0, status.elapsed_s / spec.duration_s)
         remaining_s = (1 - progress) * spec.duration_s
+    elif spec.core_hours:
+        progress = min(1.0, status.search_cpu_seconds / (3600 * spec.core_hours))
     elif spec.scenario_limit:
         progress = min(1.0, status.statistics.scenario_count / spec.scenario_limit)
         if progress and status.elapsed_s:

@@ -19,6 +19,8 @@ def validate_spec(spec: CampaignSpec) -> None:
     """Raise an error with status 400 unless a campaign file can give `spec`."""
     if spec.duration_s is not None and spec.scenario_limit is not None:
         raise RequestError(400, "set either duration_s or scenario_limit, not both")
+    if spec.core_hours is not None and (spec.duration_s, spec.scenario_limit) != (None, None):
+        raise RequestError(400, "set only one of duration_s, scenario_limit and core_hours")
     for name in (spec.build_set.protocol, *spec.build_set.builds):
         if name != name.lower():
             raise RequestError(400, f"expected the name {name!r} in lower case")

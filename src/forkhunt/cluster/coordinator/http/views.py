@@ -66,6 +66,7 @@ def describe_campaign(
         task_counts=reruns.count_tasks(state, builds),
         cpu_seconds=builds.cpu_seconds,
         unit_cpu_seconds=campaign.unit_cpu_seconds,
+        search_cpu_seconds=campaign.search_cpu_seconds,
         build_error=build_error if client is None else None,
         verdict=access.restrict_verdict(state, verdict, client),
     )

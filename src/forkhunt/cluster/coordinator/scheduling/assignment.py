@@ -11,6 +11,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate.fixes import list_accepted_keys
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.clock import CampaignClocks
+from forkhunt.cluster.coordinator.scheduling.core_hours import CoreHourBudget
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet, Waiter
 from forkhunt.cluster.coordinator.scheduling.shares import Shares
 from forkhunt.cluster.coordinator.state.hints import Queue
@@ -145,16 +146,19 @@ class TaskAssigner:
             if planner.get_close_reason(campaign, self._clocks.get_elapsed_s(campaign.id)) is None
             and not self._clocks.is_duration_covered(campaign)
         ]
+        budgets = {item.campaign.id: CoreHourBudget(self._state, item.campaign) for item in planners}
         hints = self._state.hints
         # Whether there is a unit depends only on a worker's campaign filter.
         exhausted_filters: set[str | None] = set()
         while waiter := next((item for item in idle if item.poll.campaign not in exhausted_filters), None):
             # The campaigns divide the share of their builds equally, and take turns if it is too small.
             planners.sort(key=lambda item: (item.open_unit_count, hints.turns.get(item.campaign.id, 0)))
-            task = next(filter(None, (item.create_unit(waiter.poll) for item in planners)), None)
+            funded = (item for item in planners if not budgets[item.campaign.id].is_exhausted)
+            task = next(filter(None, (item.create_unit(waiter.poll) for item in funded)), None)
             if task is None:
                 exhausted_filters.add(waiter.poll.campaign)
                 continue
+            budgets[task.campaign].reserve_unit(task)
             feature_count = self._state.count_features(self._state.campaigns[task.campaign])
             elapsed_s, peak_fleet = (
                 self._clocks.get_elapsed_s(task.campaign),

@@ -137,6 +137,8 @@ def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason |
         return "failures"
     if is_duration_over(campaign, elapsed_s) and campaign.next_part:
         return "duration"
+    if spec.core_hours is not None and not campaign.is_below_limit():
+        return "core_hours"
     is_exhausted = campaign.explored_count + campaign.reserved_count >= (spec.scenario_limit or math.inf)
     # An open unit can end below its `scenario_limit`, which frees the rest of `reserved_count`.
     if is_exhausted and campaign.open_unit_count == campaign.quarantined_unit_count:

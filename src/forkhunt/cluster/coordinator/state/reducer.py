@@ -383,6 +383,8 @@ def _count_unit(
             campaign.legacy_search_seconds += record.work_seconds
         campaign.reserved_count -= (task.scenario_limit or 0) * task.part_count
         campaign.open_unit_count -= 1
+        campaign.search_cpu_seconds += max(0.0, record.cpu_seconds - record.setup_seconds)
+        campaign.completed_event_budget += task.event_budget * task.part_count
         campaign.timeline.complete_unit(task.id, statistics)
         campaign.completed_unit_count += 1
         campaign.quarantined_unit_count -= was_quarantined

@@ -92,6 +92,9 @@ class CampaignState(Struct):
     distinct_counters: dict[str, ScenarioCounter] = {}
     timeline: Timeline = field(default_factory=Timeline)
     unit_cpu_seconds: float = 0.0
+    # Of the completed units: their CPU time without compilation, and the sum of their parts' budgets.
+    search_cpu_seconds: float = 0.0
+    completed_event_budget: int = 0
     # The coverage of the corpus after the campaign's last unit. Later campaigns extend that corpus.
     feature_count: int = 0
     hit_count: int = 0
@@ -138,7 +141,9 @@ class CampaignState(Struct):
         return max(0.0, tuning.FULL_RATE_SHARE * counted_s - self.legacy_search_seconds)
 
     def is_below_limit(self) -> bool:
-        """Return whether the campaign has a duration or a scenario limit that it has yet to reach."""
+        """Return whether the campaign has a limit that it has yet to reach."""
+        if self.spec.core_hours is not None:
+            return self.search_cpu_seconds < 3600 * self.spec.core_hours
         if self.spec.duration_s is not None:
             return self.elapsed_s < self.spec.duration_s or self.compute_missing_work_s() > 0
         return self.explored_count < (self.spec.scenario_limit or 0)
