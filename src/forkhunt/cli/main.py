@@ -38,12 +38,24 @@ COMMANDS: Final = {
     "clients": ("clients:app", "Build the bundled clients, or check a build."),
     "simulate": ("simulate:run_simulate", "Run one scenario, without a cluster."),
     "replay": ("replay:run_replay", "Run a bundle again, on its own builds or others."),
+    "bisect": ("bisect:run_bisect", "Name the commit that brought a bundle's bug."),
     "minimize": ("minimize:run_minimize", "Shrink a bundle's scenario, and name its cause."),
     "explain": ("explain:run_explain", "Describe a bundle in one screen."),
 }
 # The leading arguments of the commands that run clients, in this process or in its children.
 _SIMULATING_COMMANDS: Final = frozenset(
-    {"demo", "run", "worker", "simulate", "replay", "minimize", "explain", "clients check", "cluster up"}
+    {
+        "demo",
+        "run",
+        "worker",
+        "simulate",
+        "replay",
+        "bisect",
+        "minimize",
+        "explain",
+        "clients check",
+        "cluster up",
+    }
 )
 # Imports create mostly objects that stay alive, which the default of 700 would scan many times.
 _COLLECTION_THRESHOLD: Final = 50_000

@@ -17,9 +17,9 @@ from forkhunt.cli.tracing import STANDARD_OUTPUT, ExportOption, LogOption, Trace
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.gate import is_campaign_id
 from forkhunt.cluster.host.processes import get_core_count
-from forkhunt.files.build_settings import apply_settings, read_settings
 from forkhunt.files.bundle import Bundle
-from forkhunt.files.loading import load_build, load_campaign
+from forkhunt.files.loading import load_campaign
+from forkhunt.files.replacements import parse_replacements, replace_builds
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import format_duration, parse_duration
 from forkhunt.model.errors import InputError
@@ -97,31 +97,6 @@ def _verify_with_progress(
         return FixResult("inconclusive", (FixReason("timeout", fields=fields),))
 
 
-def _parse_replacements(arguments: list[str]) -> dict[str, Build]:
-    replacements = {}
-    for argument in arguments:
-        name, _, path = argument.partition("=")
-        if not (name and path) or name.lower() in replacements:
-            raise InputError(f"--build {argument}: expected NAME=FILE, with each name once")
-        replacements[name.lower()] = load_build(Path(path))
-    return replacements
-
-
-def _replace_builds(builds: Mapping[str, Build], replacements: Mapping[str, Build]) -> dict[str, Build]:
-    """Each replacement gets the settings of the build of its name, such as a daemon description."""
-    for name, build in replacements.items():
-        if name not in builds:
-            raise InputError(f"--build {name}: expected one of the names {', '.join(builds)}")
-        if build.runtime != builds[name].runtime:
-            raise InputError(
-                f"--build {name}: expected a {builds[name].runtime} build, got a {build.runtime} one"
-            )
-    return {
-        **builds,
-        **{name: apply_settings(item, read_settings(builds[name])) for name, item in replacements.items()},
-    }
-
-
 def run_replay(
     bundle_path: BundleArgument,
     minimized: Annotated[bool, typer.Option("--minimized", help="Replay the minimized scenario.")] = False,
@@ -173,7 +148,7 @@ def run_replay(
         Tracer(trace_path, log_node, export, as_json),
         parse_duration(timeout) if timeout else None,
     )
-    replacements, culprit = _parse_replacements(build_arguments or []), culprit and culprit.lower()
+    replacements, culprit = parse_replacements(build_arguments or []), culprit and culprit.lower()
     if expectation and stop_event:
         raise InputError("--expect needs a whole run; remove --stop-at")
     protocol, other_builds = None, None
@@ -207,7 +182,7 @@ def run_replay(
                 builds=replacements or other_builds,
             )
         )
-        builds = _replace_builds(other_builds or opened.bundle.builds, replacements)
+        builds = replace_builds(other_builds or opened.bundle.builds, replacements)
         if other_builds or replacements:
             opened = bind_bundle(opened, builds)
         with ExitStack() as trace_stack:
