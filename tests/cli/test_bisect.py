@@ -12,11 +12,10 @@ from forkhunt.files.loading import load_campaign
 BUG = """\
 --- a/clients/c/core/chain.c
 +++ b/clients/c/core/chain.c
-@@ -40,3 +40,4 @@
-     node->last_block_timestamp = block->timestamp;
- 
+@@ -39,2 +39,3 @@
+     node->last_block_id = block_id;
 +    block->timestamp % 8 ? (void)0 : (void)(*(uint8_t *)&execution.state_root ^= 1);
-     Finalization finalization = {.height = block->height,
+     node->last_block_timestamp = block->timestamp;
 """
 TIMING = """\
 --- a/clients/c/core/chain.c

@@ -10,10 +10,10 @@ from msgspec import structs
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import read_settings, replace_settings, split_build
 from forkhunt.files.loading import load_campaign
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.runtimes.native.archive import pack_executable
 
 SOURCES = Path(__file__).with_name("fixes")
 LOG_DESCRIPTION = """\

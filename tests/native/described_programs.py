@@ -7,9 +7,9 @@ from pathlib import Path
 from program_builds import PROGRAMS, compile_c
 
 from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
-from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.simulator import create_simulator
 

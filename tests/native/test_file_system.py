@@ -6,9 +6,9 @@ import pytest
 from probe_harness import LineDaemon
 from program_builds import PROGRAMS, build_program, compile_c, find_tool
 
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Match
-from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.simulator.disk import EMPTY_DISK, crash_disk
 
 INITIAL_FILES = {"/data/config/state": b"old"}

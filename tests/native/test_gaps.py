@@ -7,10 +7,10 @@ from described_programs import LOG_PATTERN, DescribedRun, format_crash
 from program_builds import PROGRAMS, compile_c
 
 from forkhunt.cli.main import run_command
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.interface import ClockSkewError, StepError
 from forkhunt.runtimes.native import sandbox
-from forkhunt.runtimes.native.archive import pack_executable
 
 SOURCE = PROGRAMS / "gaps.c"
 # More than the default limit of one step.

@@ -8,12 +8,12 @@ from msgspec import structs
 from probe_harness import LineDaemon, describe_build
 from program_builds import PROGRAMS, find_tool
 
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.daemon import Address, Launch
 from forkhunt.model.scenario import SCENARIO_VERSION, Scenario
 from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.simulator.simulator import Simulator
 
 PORTS = (7000, 7001)

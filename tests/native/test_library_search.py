@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 from program_builds import find_tool
 
+from forkhunt.files.native.archive import pack_executable, unpack_build
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.native.archive import pack_executable, unpack_build
 from forkhunt.runtimes.native.image import ExecutableImage
 
 # Each distribution has a library of this name.
@@ -79,7 +79,7 @@ def test_library_for_another_machine_is_skipped(tmp_path, library):
 def test_configured_directory_precedes_the_default_directories(tmp_path, monkeypatch, library):
     (tmp_path / "ld.so.conf").write_text("include local*.conf\n")
     (tmp_path / "local.conf").write_text(f"# comment\n\n{library.parent} # comment\n")
-    monkeypatch.setattr("forkhunt.runtimes.native.library_search.LOADER_CONFIG_PATH", tmp_path / "ld.so.conf")
+    monkeypatch.setattr("forkhunt.files.native.library_search.LOADER_CONFIG_PATH", tmp_path / "ld.so.conf")
     assert read_packed_library(compile_program(tmp_path / "daemon", library)) == library.read_bytes()
 
 

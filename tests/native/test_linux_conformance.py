@@ -8,9 +8,9 @@ import subprocess
 import pytest
 from program_builds import PROGRAMS, compile_c
 
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.model import abi
 from forkhunt.runtimes.native import confinement, sandbox
-from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.runtimes.native.errors import SandboxError, UnsupportedError
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.processor import has_cpuid_faulting

@@ -11,9 +11,9 @@ import pytest
 from probe_harness import LineDaemon, describe_build
 
 from forkhunt.files.host import HostError
+from forkhunt.files.native.archive import pack_executable, unpack_build
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.loader import load_runtime
-from forkhunt.runtimes.native.archive import pack_executable, unpack_build
 from forkhunt.runtimes.native.processor import replace_instructions
 
 

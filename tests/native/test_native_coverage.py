@@ -10,10 +10,10 @@ from program_builds import PROGRAMS, build_program, compile_c, find_tool
 
 from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign, load_scenario
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.files.plugins import load_protocol
 from forkhunt.observers.code_traces import TracingSimulator, collect_blocks, load_build_code
 from forkhunt.observers.native_coverage import NativeCoverage
-from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.runtimes.native.blocks import load_native_blocks
 from forkhunt.runtimes.work_clock import read_work
 from forkhunt.simulator.publication import listen_to_runs

@@ -6,10 +6,10 @@ from described_programs import LOG_PATTERN
 from program_builds import PROGRAMS, build_program
 
 from forkhunt.files.loading import load_campaign
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.scenario import Crash, Match, Rule, Scenario, Skew
 from forkhunt.model.scenario_factory import create_scenario
-from forkhunt.runtimes.native.archive import pack_executable
 from forkhunt.simulator.simulator import Simulator, create_simulator
 
 _CAMPAIGN = f"""\

@@ -92,7 +92,7 @@ def run_pack(
     as_json: JsonOption = False,
 ) -> None:
     """Pack an executable with its loader, libraries and data files into one build."""
-    from forkhunt.runtimes.native.archive import pack_executable
+    from forkhunt.files.native.archive import pack_executable
 
     validate_build_size(executable)
     pairs = [item.partition("=") for item in data or ()]

@@ -3,6 +3,7 @@
 import hashlib
 import io
 from collections.abc import Iterator
+from inspect import getfile
 from pathlib import Path
 from typing import Any, Final
 
@@ -11,6 +12,8 @@ from elftools.elf.elffile import ELFFile
 
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.cache import get_cache_directory
+from forkhunt.files.native.archive import EXECUTABLE_PATH, unpack_build
+from forkhunt.files.native.elf import Elf, load_address_space, parse_elf
 from forkhunt.model.build import Build
 from forkhunt.model.identity import hash_keys
 from forkhunt.runtimes.analysis_cache import load_value
@@ -18,9 +21,7 @@ from forkhunt.runtimes.debug_info.block_lines import BlockLines, create_block_li
 from forkhunt.runtimes.debug_info.go_table import GoFunction, GoTable, find_go_table
 from forkhunt.runtimes.debug_info.source_map import Function, create_source_map, read_or_ignore
 from forkhunt.runtimes.debug_info.symbols import Frames, find_library_files
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.runtimes.native.breakpoints import INT3
-from forkhunt.runtimes.native.elf import Elf, load_address_space, parse_elf
 from forkhunt.runtimes.source_digest import compute_source_digest
 
 # pyelftools takes seconds for each MiB. A build with more has only the names of its functions.
@@ -50,7 +51,8 @@ def load_native_blocks(build: Build) -> NativeBlocks:
         content = bytes(unpack_build(archive, name)[EXECUTABLE_PATH])
         return _find_blocks(content, parse_elf(content, name))
 
-    key = hash_keys(hashlib.sha256(archive).hexdigest(), compute_source_digest(Path(__file__).parent))
+    source_digests = (compute_source_digest(Path(file).parent) for file in (__file__, getfile(Elf)))
+    key = hash_keys(hashlib.sha256(archive).hexdigest(), *source_digests)
     return load_value(get_cache_directory("blocks") / f"{key}.analysis", NativeBlocks, find_blocks)
 
 

@@ -12,9 +12,9 @@ from typing import TYPE_CHECKING, Any, Final
 import numpy as np
 from elftools.elf.elffile import ELFFile
 
+from forkhunt.files.native.elf import Elf, load_address_space
 from forkhunt.runtimes.debug_info.go_table import find_go_table
 from forkhunt.runtimes.debug_info.source_map import Function, read_or_ignore
-from forkhunt.runtimes.native.elf import Elf, load_address_space
 from forkhunt.runtimes.native.spin_loops import is_traceable
 
 if TYPE_CHECKING:

@@ -10,11 +10,11 @@ from contextlib import contextmanager
 from functools import cached_property
 from typing import Final, NamedTuple
 
+from forkhunt.files.native.archive import EXECUTABLE_PATH, unpack_build
+from forkhunt.files.native.elf import Elf, is_loadable, parse_elf
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.memory_files import MFD_ALLOW_SEALING, MFD_EXEC, create_memory_file
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.runtimes.native.breakpoints import Breakpoints
-from forkhunt.runtimes.native.elf import Elf, is_loadable, parse_elf
 from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.functions import FunctionTable
 from forkhunt.runtimes.native.processor import replace_instructions

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable, Mapping
 
+from forkhunt.files.native.archive import EXECUTABLE_PATH
 from forkhunt.model.daemon import Daemon, Launch
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE
 from forkhunt.runtimes.native.ext4.volume import Ext4Volume
 from forkhunt.runtimes.native.image import ExecutableImage

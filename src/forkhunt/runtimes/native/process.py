@@ -10,9 +10,9 @@ from functools import cache, partial
 from random import Random
 from typing import Final, NamedTuple
 
+from forkhunt.files.native.archive import EXECUTABLE_PATH
 from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS, Limits
 from forkhunt.model.revision import CURRENT_REVISION, Revision
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import (
     ClientError,

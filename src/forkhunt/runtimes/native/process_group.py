@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from typing import Final
 
-from forkhunt.runtimes.native.archive import EXECUTABLE_PATH
+from forkhunt.files.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.errors import ClientError, ExitError
 from forkhunt.runtimes.native.linux.streams import Sink
 from forkhunt.runtimes.native.process import Machine, Process

@@ -5,8 +5,8 @@ from collections.abc import Mapping, Sequence
 from itertools import accumulate, chain
 from typing import Final
 
-from forkhunt.runtimes.native.archive import LIBRARY_DIRECTORY
-from forkhunt.runtimes.native.elf import Elf
+from forkhunt.files.native.archive import LIBRARY_DIRECTORY
+from forkhunt.files.native.elf import Elf
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.linux.memory import READ_WRITE, Memory, round_up
 from forkhunt.runtimes.native.linux.system import STACK_SIZE, USER_ID

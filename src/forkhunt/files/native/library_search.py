@@ -7,8 +7,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
+from forkhunt.files.native.elf import Elf, is_loadable
 from forkhunt.model.errors import InputError
-from forkhunt.runtimes.native.elf import Elf, is_loadable
 
 LOADER_CONFIG_PATH: Final = Path("/etc/ld.so.conf")
 

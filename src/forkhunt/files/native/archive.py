@@ -9,9 +9,8 @@ from itertools import chain
 from pathlib import Path, PurePosixPath
 from typing import Final
 
-from forkhunt.model.errors import InputError
-from forkhunt.runtimes.native.elf import ELF_MAGIC, is_loadable, parse_elf
-from forkhunt.runtimes.native.library_search import (
+from forkhunt.files.native.elf import ELF_MAGIC, is_loadable, parse_elf
+from forkhunt.files.native.library_search import (
     are_in_default_directories,
     expand_build_directories,
     find_library,
@@ -19,6 +18,7 @@ from forkhunt.runtimes.native.library_search import (
     list_rpaths,
     list_variant_paths,
 )
+from forkhunt.model.errors import InputError
 
 # Paths in the client's file system.
 EXECUTABLE_PATH: Final = "/client"

@@ -1,0 +1,1 @@
+"""Builds that come as container images or downloads (docs/build-sources.md)."""
