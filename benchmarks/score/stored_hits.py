@@ -1,14 +1,14 @@
 """Reads the diverging scenarios that a finished campaign stored."""
 
-import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from forkhunt.cluster import records
-from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
 from forkhunt.cluster.tasks import AnalyzeTask, decode_batch
 from forkhunt.model.finding import Reproduction
 
@@ -22,14 +22,15 @@ class StoredHits(NamedTuple):
 
 def read_stored_hits(data_directory: Path) -> StoredHits:
     """Read the largest log of the storage nodes in `data_directory`."""
-    path = max(data_directory.rglob("log.sqlite"), key=lambda log_path: log_path.stat().st_size)
     hits, payloads = StoredHits([], []), {}
-    query = "SELECT stream, entry_index, data FROM entries WHERE stream >= 0 ORDER BY 1, 2"
-    with closing(sqlite3.connect(path)) as connection:
-        for row in connection.execute(query):
-            match records.decode_entry(Entry(*row)).record:
+    with ExitStack() as stack:
+        paths = data_directory.rglob(DATABASE_NAME)
+        stores = [stack.enter_context(closing(LogStore(path.parent))) for path in paths]
+        store = max(stores, key=lambda item: sum(item.lengths.values()))
+        for entry in chain(*(store.read_intact_entries(stream, 0) for stream in sorted(store.lengths))):
+            match records.decode_entry(entry).record:
                 case records.Payload(data=data):
-                    payloads[row[:2]] = data
+                    payloads[entry.stream, entry.index] = data
                 case records.HitsKept(scenarios=position):
                     hits.others.extend(decode_batch("hits", payloads[position]))
                 case records.TaskAdded(task=AnalyzeTask(candidate=position)):

@@ -24,7 +24,7 @@ class DirectPeer:
 
     async def post(self, path, body, reply_type, timeout_s=None):
         node = self._get_node()
-        reply = {"/v1/pull": node.serve_pull, "/v1/entries": node.read_entries}[path](body)
+        reply = await node.serve_pull_with_builds(body) if path == "/v1/pull" else node.read_entries(body)
         return msgspec.msgpack.decode(msgspec.msgpack.encode(reply), type=reply_type)
 
     async def download_blob(self, digest, store):

@@ -229,6 +229,6 @@ def test_later_versions_are_refused(tmp_path):
     with pytest.raises(InputError, match="version"):
         Cluster(tmp_path)
     with closing(sqlite3.connect(tmp_path / "log.sqlite")) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(InputError, match="format version 2"):
+        connection.execute("PRAGMA user_version = 3")
+    with pytest.raises(InputError, match="format version 3"):
         LogStore(tmp_path)

@@ -207,6 +207,8 @@ def _print_statuses(local: LocalCluster, statuses: list[NodeStatus], as_json: bo
     lines = []
     for status in statuses:
         detail = status.error or f"{status.record_count} records"
+        if status.is_verifying:
+            detail += ", still verifying"
         if status.worker_count:
             detail += f", {status.worker_count} workers with {status.executor_count} executors"
         lines.append(f"{status.name:<15}{status.address:<22} {status.state:<13}{detail}")

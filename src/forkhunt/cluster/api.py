@@ -417,6 +417,8 @@ class NodeStatus(Struct):
     build_count: int | None = None
     worker_count: int | None = None
     executor_count: int | None = None
+    # Whether a storage node is still verifying the older part of its disk, in the background.
+    is_verifying: bool = False
 
 
 class Health(Struct):

@@ -22,6 +22,8 @@ from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_databas
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, WAL_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
+from forkhunt.cluster.storage.sealing import Sealer
+from forkhunt.cluster.storage.segments import SEGMENTS_NAME
 from forkhunt.cluster.streams import Entry, Lengths, covers_lengths, create_stream_id
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
@@ -34,12 +36,14 @@ T = TypeVar("T")
 
 MANIFEST_NAME: Final = "backup.json"
 HEDGE_DELAY_S: Final = 2.0
+_DIRECTORY_NAMES: Final = ("builds", SEGMENTS_NAME)
 
 
 class Manifest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Written last, so a directory without one is not a backup."""
 
-    version: Literal[1]
+    # 2 if the log has segments.
+    version: Literal[1, 2]
     created_at: float
     lengths: Lengths
     builds: list[str]
@@ -66,6 +70,7 @@ def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
             with closing(LogStore(directory)) as log:
                 digests = await _copy_entries(nodes, log, manifest.get_stored_lengths(), manifest.lengths)
                 log.flush_wal()
+                manifest.version = 2 if log.segments.get_lengths() else 1
             for digest in sorted(digests):
                 try:
                     await _call_any_node(nodes, partial(download_build, digest, store))
@@ -90,10 +95,15 @@ def restore_backup(backup: Path, directory: Path) -> str:
     entry = Entry(create_stream_id(), 0, records.encode_entry(record, manifest.lengths))
     with _report_corruption(backup), _stage_restore(directory) as staging:
         names = [DATABASE_NAME, *(f"builds/{Path(digest).name}" for digest in manifest.builds)]
+        if manifest.version > 1:
+            disk.create_directory(staging / SEGMENTS_NAME)
+            names += [f"{SEGMENTS_NAME}/{path.name}" for path in (backup / SEGMENTS_NAME).iterdir()]
         # After a failed write, earlier releases left part of a backup in its write-ahead log.
         for name in names + [WAL_NAME] * (backup / WAL_NAME).exists():
             (staging / name).touch(PRIVATE_MODE)
             sync_path(shutil.copyfile(backup / name, staging / name))
+        for parent in {(staging / name).parent for name in names}:
+            sync_path(parent)
         with closing(open_database(staging)) as log:
             log.append_entries([entry])
             log.set_disk_state("restored")
@@ -131,7 +141,11 @@ def _verify_data(directory: Path, manifest: Manifest) -> None:
             raise CorruptDatabaseError(f"the intact records are not those that {MANIFEST_NAME} counts")
     store = BlobStore(directory / "builds")
     asyncio.run(store.verify_all_blobs())
-    if missing := referenced.difference(manifest.lost_builds).union(manifest.builds) - store.digests:
+    if (
+        missing := referenced.difference(manifest.lost_builds)
+        .union(manifest.builds)
+        .difference(store.digests)
+    ):
         raise CorruptDatabaseError(f"build {min(missing)} is damaged or missing")
 
 
@@ -152,21 +166,22 @@ def _stage_restore(directory: Path) -> Iterator[Path]:
             f"{directory} is not empty: it has a storage log. If it was empty before an interrupted restore, "
             "that restore is complete, and `forkhunt gate` names the subject to waive"
         )
-    leftovers = (RESTORE_STAGING_NAME, "builds") if staging.exists() else ()
+    leftovers = (RESTORE_STAGING_NAME, *_DIRECTORY_NAMES) if staging.exists() else ()
     _require_empty_directory(directory, disk.LOCK_NAME, *leftovers)
     with disk.lock_directory(directory), name_full_disk(directory):
         # A node or another restore may have written since the first check, which spares a foreign directory.
         _require_empty_directory(directory, disk.LOCK_NAME, *leftovers)
         try:
-            _delete_directories(directory / "builds", staging)
+            _delete_directories(*(directory / name for name in _DIRECTORY_NAMES), staging)
             disk.create_directory(staging / "builds")
             yield staging
             # The database moves last, with the record that forbids `clean`. No node starts before that.
-            for name in ("builds", DATABASE_NAME):
-                commit_file(staging / name, directory / name)
+            for name in (*_DIRECTORY_NAMES, DATABASE_NAME):
+                if (staging / name).exists():
+                    commit_file(staging / name, directory / name)
         except BaseException:
             (directory / DATABASE_NAME).unlink(missing_ok=True)
-            _delete_directories(directory if is_new else directory / "builds")
+            _delete_directories(*([directory] if is_new else (directory / name for name in _DIRECTORY_NAMES)))
             raise
         finally:
             _delete_directories(staging)
@@ -181,7 +196,7 @@ async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths, appl
     """Copy the prefix `lengths`, and return the digests of the builds that it names."""
 
     async def read_page(node: Peer) -> list[Entry]:
-        reply = await node.post("/v1/pull", PullRequest(cursors=log.lengths), PullReply)
+        reply = await node.post("/v1/pull", PullRequest(cursors=log.lengths, build_hashes=[]), PullReply)
         entries = [entry for entry in reply.entries if entry.index < lengths.get(entry.stream, 0)]
         # If a coordinator has applied an entry, another node holds the original of its tombstone.
         tombstones = (entry for entry in entries if entry.data == TOMBSTONE_DATA)
@@ -190,10 +205,12 @@ async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths, appl
         raise UnavailableError(f"storage node {reply.node} lacks saved entries")
 
     digests: set[str] = set()
+    sealer = Sealer(log)
     while not covers_lengths(log.lengths, lengths):
         entries = await _call_any_node(nodes, read_page)
         log.append_entries(entries)
         digests |= _find_references(entries)
+        await sealer.seal_entries()
     return digests
 
 

@@ -1,7 +1,7 @@
 """A storage node's builds: which of them it needs, their verification, and their repair from its peers."""
 
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -9,13 +9,15 @@ from typing import Final
 
 from forkhunt.cluster import records
 from forkhunt.cluster.check_records import CheckFinished
+from forkhunt.cluster.storage.inventory import BuildInventory
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
 from forkhunt.model.errors import UnavailableError
 
-_TAGS: Final = tuple(item.__name__.encode() for item in (records.CampaignStarted, CheckFinished))
+# Storage nodes decode only the entries that contain one of these.
+INSPECTED_TAGS: Final = tuple(item.__name__.encode() for item in (records.CampaignStarted, CheckFinished))
 
 _logger = logging.getLogger(__name__)
 
@@ -25,7 +27,7 @@ def find_build_references(entries: Iterable[Entry]) -> set[str]:
     digests: set[str] = set()
     for entry in entries:
         # The search for the tag spares decoding all other records.
-        if any(tag in entry.data for tag in _TAGS):
+        if any(tag in entry.data for tag in INSPECTED_TAGS):
             record = records.decode_entry(entry).record
             if isinstance(record, records.CampaignStarted):
                 digests.update(build.digest for build in record.spec.build_set.builds.values())
@@ -43,42 +45,47 @@ class BuildReplica:
     def __init__(self, directory: Path, revoke_votes: Callable[[], None]):
         self._revoke_votes = revoke_votes
         self.blobs = BlobStore(directory)
-        self._referenced: set[str] = set()
-        # Both peers answered that they have no intact copy of these referenced builds.
+        self.inventory = BuildInventory(directory, self.blobs)
+        # The builds that a record names and that this node lacks.
+        self._missing: set[str] = set()
+        # Both peers answered that they have no intact copy of these missing builds.
         self._lost: set[str] = set()
 
     def get_lost_digests(self) -> set[str]:
         """Return the builds that a record names and that no storage node holds."""
-        return self._lost - self.blobs.digests
+        return {digest for digest in self._lost if digest not in self.blobs.digests}
 
     def has_repairable_damage(self) -> bool:
         """Return whether a build failed verification here, and a peer may still supply it."""
         return bool(self.blobs.damaged)
 
-    def add_references(self, contents: Iterable[bytes]) -> None:
-        """Require the builds that the entries with `contents` name."""
-        for data in contents:
-            if any(tag in data for tag in _TAGS):
+    def add_references(self, entries: Iterable[Entry]) -> None:
+        """Require the builds that `entries` name."""
+        for entry in entries:
+            if any(tag in entry.data for tag in INSPECTED_TAGS):
                 # A record of a later release is stored too. Its builds arrive through the peers' lists.
                 with suppress(UnavailableError):
-                    self._referenced |= find_build_references([Entry(0, 0, data)])
+                    digests = find_build_references([entry])
+                    self._missing.update(digest for digest in digests if digest not in self.blobs.digests)
 
-    async def fetch_missing_builds(self, listed: Iterable[str], peers: Sequence[Peer]) -> None:
+    async def fetch_missing_builds(self, listed: Collection[str], peers: Sequence[Peer]) -> None:
         """Copy the `listed`, referenced and damaged builds. Raises while a peer may hold a missing one."""
         errors: list[Exception] = []
         # A reference that arrives during a download can be newer than the peers' answers.
-        referenced = set(self._referenced)
-        for digest in sorted({*listed, *referenced, *self.blobs.damaged} - self.blobs.digests):
+        referenced = set(self._missing)
+        for digest in sorted({*listed, *referenced, *self.blobs.damaged}):
             download = partial(
                 call_hedged, peers, partial(download_build, digest, self.blobs), TRANSFER_TIMEOUT_S
             )
             try:
-                await self.blobs.fetch_blob(digest, download)
+                if digest not in self.blobs.digests:
+                    await self.blobs.fetch_blob(digest, download)
+                self._missing.discard(digest)
                 self._lost.discard(digest)
             except RequestError:
                 # Waiting cannot bring it back, and would refuse the upload that can.
                 if digest in self.blobs.damaged:
-                    self.blobs.damaged.remove(digest)
+                    self.blobs.discard_damaged_blob(digest)
                     self._revoke_votes()
                 if digest in referenced and digest not in self._lost:
                     self._lost.add(digest)

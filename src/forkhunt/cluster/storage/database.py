@@ -57,7 +57,7 @@ def rebuild_database(directory: Path, error: CorruptDatabaseError) -> LogStore:
 def quarantine_entries(store: LogStore, stream: int, length: int) -> None:
     """Move the entries of `stream` from index `length` on to a database of their own."""
     if store.lengths[stream] > length + 1:
-        with closing(LogStore(_create_quarantine(store.directory))) as quarantine:
+        with closing(LogStore(create_quarantine(store.directory))) as quarantine:
             quarantine.import_rows(store.read_intact_entries(stream, length))
     store.truncate_stream(stream, length)
 
@@ -73,7 +73,7 @@ def _open_verified_store(directory: Path) -> LogStore:
 
 
 def _install_rebuilt_database(directory: Path) -> None:
-    quarantine = _create_quarantine(directory)
+    quarantine = create_quarantine(directory)
     for path in list(directory.glob(f"{DATABASE_NAME}*")):
         path.rename(quarantine / path.name)
     # A crash must not pair the old write-ahead log with the new database.
@@ -81,7 +81,8 @@ def _install_rebuilt_database(directory: Path) -> None:
     commit_file(directory / _REBUILT_NAME, directory / DATABASE_NAME)
 
 
-def _create_quarantine(directory: Path) -> Path:
+def create_quarantine(directory: Path) -> Path:
+    """Return a new directory for damaged data, which an admin deletes."""
     quarantine = directory / f"corrupt-{time.time_ns()}"
     disk.create_directory(quarantine)
     return quarantine

@@ -2,15 +2,17 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
 from forkhunt.cluster.host import disk
+from forkhunt.cluster.storage.builds import INSPECTED_TAGS
 from forkhunt.cluster.storage.database import open_database, rebuild_database
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, CorruptDatabaseError, LogStore
-from forkhunt.cluster.streams import covers_lengths
+from forkhunt.cluster.storage.sealing import Sealer
+from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import UnavailableError
 
@@ -19,10 +21,20 @@ WRITE_ERROR_EXPIRY_S: Final = 5.0
 
 
 class LogReplica:
-    """`revoke_votes` is called when `store` is found corrupt, before a rebuilt one takes its place."""
+    """`revoke_votes` is called when `store` is found corrupt, before a rebuilt one takes its place.
 
-    def __init__(self, directory: Path, revoke_votes: Callable[[], None]):
+    Verification passes at least the entries that contain one of `INSPECTED_TAGS` to `inspect_entries`.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        revoke_votes: Callable[[], None],
+        inspect_entries: Callable[[Iterable[Entry]], None],
+    ):
         self.store = open_database(directory)
+        self.sealer = Sealer(self.store)
+        self._inspect_entries = inspect_entries
         self._directory = directory
         self._revoke_votes = revoke_votes
         self._write_error = ""
@@ -70,18 +82,34 @@ class LogReplica:
         with self.use_store() as store:
             await store.verify_structure_concurrently()
 
-    async def verify_entries(
-        self, step_size: int, step_interval_s: float, inspect_contents: Callable[[Iterable[bytes]], None]
-    ) -> None:
-        """Read every entry once, which marks the damaged ones for repair."""
+    async def verify_rows(self, step_size: int, step_interval_s: float) -> None:
+        """Read every entry outside the segments once, which marks the damaged and missing ones for repair."""
         with self.use_store() as store:
             for stream, length in list(store.lengths.items()):
                 index = 0
                 while index < min(length, store.lengths[stream]):
-                    contents = store.read_contents(stream, index, step_size)
-                    index = index + len(contents) if contents else store.find_next_index(stream, index)
-                    inspect_contents(contents)
+                    if segment := store.segments.find_segment(stream, index):
+                        index = segment.end
+                        continue
+                    entries = store.read_stream(stream, index, step_size)
+                    index = index + len(entries) if entries else store.find_next_index(stream, index)
+                    self._inspect_entries(entries)
                     await asyncio.sleep(step_interval_s)
+
+    async def verify_segments(self) -> AsyncIterator[int]:
+        """Verify one segment after the other, and yield the size of each."""
+        for segment in self.store.segments.iterate_segments():
+            with self.use_store():
+                content = await self.sealer.verify_segment(segment)
+            size = content.size if content else 0
+            self._inspect_entries(content.find_entries(INSPECTED_TAGS) if content else [])
+            del content
+            yield size
+
+    async def seal_entries(self) -> None:
+        """Move the database's entries into segments, if it has grown enough."""
+        with self.use_store():
+            await self.sealer.seal_entries()
 
     def _rebuild_store(self, error: CorruptDatabaseError) -> None:
         corrupt = self.store
@@ -89,6 +117,7 @@ class LogReplica:
         corrupt.close()
         try:
             self.store = rebuild_database(self._directory, error)
+            self.sealer = Sealer(self.store)
             # Unlike a starting node, this one knows what it held. An entry before a stream's end is repaired.
             if covers_lengths(self.store.lengths, corrupt.lengths):
                 self.store.merge_crash_vector(corrupt.crash_vector)

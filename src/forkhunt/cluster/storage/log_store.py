@@ -1,4 +1,4 @@
-"""A storage node's entries and crash vector, in SQLite, each with a checksum."""
+"""A storage node's entries and crash vector. SQLite holds those that are not in a sealed segment."""
 
 import asyncio
 import errno
@@ -6,7 +6,6 @@ import os
 import sqlite3
 import struct
 import threading
-import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -15,6 +14,7 @@ from typing import Final, cast
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.messages import PAGE_SIZE, CrashVector, DiskState, merge_crash_vectors
+from forkhunt.cluster.storage.segments import SEGMENTS_NAME, SegmentStore, compute_checksum
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.files.atomic_file import PRIVATE_MODE, create_full_disk_error, name_full_disk, sync_path
 from forkhunt.model.errors import InputError
@@ -22,19 +22,21 @@ from forkhunt.model.errors import InputError
 DATABASE_NAME: Final = "log.sqlite"
 WAL_NAME: Final = f"{DATABASE_NAME}-wal"
 DATABASE_PAGE_SIZE: Final = 4096
-FORMAT_VERSION: Final = 1
+# A database is at version 1, which earlier releases can open, until its store has a segment.
+FORMAT_VERSION: Final = 2
 
 # Stored databases have exactly this text. A later format must change it, because `user_version` has no
 # checksum: with this schema, another version counts as damage.
 _TABLE_DEFINITION: Final = """CREATE TABLE entries (
         stream INTEGER, entry_index INTEGER, data BLOB, checksum INTEGER, PRIMARY KEY (stream, entry_index)
     )"""
-_SCHEMA: Final = f"BEGIN; {_TABLE_DEFINITION}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+_SCHEMA: Final = f"BEGIN; {_TABLE_DEFINITION}; PRAGMA user_version = 1; COMMIT;"
+_MARKER_DEFINITION: Final = "CREATE TABLE has_segments (unused INTEGER)"
+_SCHEMA_ROWS: Final = [(_TABLE_DEFINITION.encode(),), (None,), (_MARKER_DEFINITION.encode(),)]
 _WRITE_VERSION_OFFSET: Final = 18
 # The crash vector and the disk state are the entries of this stream, which no peer can name.
 _METADATA_STREAM: Final = -1
 _VECTOR: Final = struct.Struct("<3Q")
-_KEY: Final = struct.Struct("<qq")
 # Counted for each entry of a page, so that a page of tiny entries is bounded too.
 _ENTRY_OVERHEAD: Final = 256
 # The statements are constant, and `lengths` keeps keys unique, so the last two mean damage as well.
@@ -77,6 +79,7 @@ class LogStore:
             stack.callback(os.close, self._descriptor)
             disk.evict_cached_pages(self._descriptor)
             self._verify_header()
+            self.segments = SegmentStore(directory / SEGMENTS_NAME)
             self._connection = stack.enter_context(closing(sqlite3.connect(self._path)))
             self._load_database()
             self._resources = stack.pop_all()
@@ -106,8 +109,11 @@ class LogStore:
             self.lengths.update(new_lengths)
 
     def repair_entry(self, entry: Entry) -> None:
-        """Replace a damaged entry or a tombstone. Verify the structure first, or intact rows can be lost."""
-        if (position := (entry.stream, entry.index)) in self.damaged or position in self.tombstones:
+        """Replace a damaged row or a tombstone. Verify the structure first, or intact rows can be lost."""
+        position = entry.stream, entry.index
+        if (position in self.damaged or position in self.tombstones) and not self.segments.find_segment(
+            *position
+        ):
             self._write_entries([entry])
             self.damaged.discard(position)
 
@@ -121,10 +127,53 @@ class LogStore:
             elif row.index == 0:
                 vector = merge_crash_vectors(vector, _VECTOR.unpack(row.data))
             if size > PAGE_SIZE:
-                self._insert_missing_rows(batch)
+                self.insert_missing_rows(batch)
                 batch, size = [], 0
-        self._insert_missing_rows(batch)
+        self.insert_missing_rows(batch)
         self.merge_crash_vector(vector)
+
+    def insert_missing_rows(self, entries: Iterable[Entry]) -> None:
+        """Store those of `entries` that have no row. `lengths` does not change."""
+        with self._open_transaction() as connection:
+            connection.executemany(
+                "INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?)", map(_create_row, entries)
+            )
+
+    def declare_segments(self) -> None:
+        """Raise the format version, so that no earlier release takes the sealed entries for lost ones."""
+        with self._open_transaction() as connection:
+            if _get_schema_version(connection) == 1:
+                connection.executescript(
+                    f"BEGIN; {_MARKER_DEFINITION}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+                )
+
+    async def delete_sealed_rows(self, stream: int, start: int, end: int) -> None:
+        """Delete the rows of `stream` from index `start` up to `end`, which a durable segment holds."""
+        condition = "{0}stream = :stream AND {0}entry_index >= :start AND {0}entry_index < :end"
+        async with self._snapshot_lock:
+            with self._open_transaction() as connection:
+                # The second condition reads the row, in case a damaged cell of the index points to another.
+                connection.execute(
+                    f"DELETE FROM entries WHERE {condition.format('+')} "
+                    f"AND rowid IN (SELECT rowid FROM entries WHERE {condition.format('')})",
+                    {"stream": stream, "start": start, "end": end},
+                )
+
+    def get_used_size(self) -> int:
+        """Return the number of bytes in the database's pages that are in use."""
+        with self._open_transaction() as connection:
+            page_count: int = connection.execute("PRAGMA page_count").fetchone()[0]
+            free_count: int = connection.execute("PRAGMA freelist_count").fetchone()[0]
+        return (page_count - free_count) * DATABASE_PAGE_SIZE
+
+    async def shrink_file(self, max_free_size: int) -> None:
+        """Return the free pages to the file system if they exceed `max_free_size` bytes."""
+        async with self._snapshot_lock:
+            if os.fstat(self._descriptor).st_size - self.get_used_size() > max_free_size:
+                with self._open_transaction() as connection:
+                    connection.execute("PRAGMA temp_store = MEMORY")
+                    connection.execute("VACUUM")
+                self.flush_wal()
 
     def read_page(self, cursors: Mapping[int, int]) -> list[Entry]:
         """Return about `PAGE_SIZE` bytes from `cursors` on, with a share for each stream that has more."""
@@ -141,7 +190,7 @@ class LogStore:
         return [Entry(stream, index, data) for index, data in enumerate(contents, start)]
 
     def read_contents(self, stream: int, start: int, max_size: int) -> list[bytes]:
-        """Return the `data` of each entry of `read_stream`. A starting node reads millions this way."""
+        """Return the `data` of each entry of `read_stream`."""
         contents: list[bytes] = []
         length = self.lengths.get(stream, 0)
         for data in self._select_contents(stream, start, length):
@@ -159,15 +208,21 @@ class LogStore:
         """Return the number of entries from index `start` up to a damaged one or the end of `stream`."""
         return sum(1 for _ in self._select_contents(stream, start, self.lengths.get(stream, 0)))
 
-    def find_next_index(self, stream: int, index: int) -> int:
-        """Return the first index above `index` that has a row. A damaged key can leave a gap of any size."""
+    def find_row_index(self, stream: int, start: int) -> int | None:
+        """Return the first index from `start` on that has a row in the database."""
         with self._open_transaction() as connection:
-            [next_index] = connection.execute(
-                "SELECT MIN(entry_index) FROM entries WHERE stream = ? AND entry_index > ? "
+            index: int | None = connection.execute(
+                "SELECT MIN(entry_index) FROM entries WHERE stream = ? AND entry_index >= ? "
                 "AND typeof(entry_index) = 'integer'",
-                (stream, index),
-            ).fetchone()
-        return max(index + 1, next_index or 0)
+                (stream, start),
+            ).fetchone()[0]
+        return None if index is None else max(start, index)
+
+    def find_next_index(self, stream: int, index: int) -> int:
+        """Return the first index above `index` that is stored. Damage can leave a gap of any size."""
+        segment = self.segments.find_next_segment(stream, index + 1)
+        candidates = [self.find_row_index(stream, index + 1), segment and max(segment.start, index + 1)]
+        return min(filter(None, candidates), default=max(index + 1, self.lengths.get(stream, 0)))
 
     def read_intact_entries(self, stream: int, index: int) -> Iterator[Entry]:
         """Yield the entries of `stream` from `index` on, also those after a damaged one."""
@@ -210,7 +265,7 @@ class LogStore:
         return not self._path.exists() or not os.path.samestat(self._path.stat(), os.fstat(self._descriptor))
 
     def truncate_stream(self, stream: int, length: int) -> None:
-        """Delete the entries of `stream` from index `length` on."""
+        """Delete the entries of `stream` from index `length` on. None of them may be sealed."""
         with self._open_transaction() as connection:
             connection.execute("DELETE FROM entries WHERE stream = ? AND entry_index >= ?", (stream, length))
         self.lengths[stream] = length
@@ -227,7 +282,7 @@ class LogStore:
             [version] = connection.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION and not _has_expected_schema(connection):
+            elif version > FORMAT_VERSION and _get_schema_version(connection) is None:
                 raise InputError(f"{self._path} has format version {version}; expected {FORMAT_VERSION}")
             heads = connection.execute(
                 "SELECT stream, MAX(entry_index) FROM entries WHERE typeof(stream) = 'integer' "
@@ -237,7 +292,9 @@ class LogStore:
         # commits nothing, so a peer's incarnation could be confirmed and then lost (models/storage.pml).
         with suppress(FileNotFoundError):
             sync_path(self.directory / WAL_NAME)
-        for stream, index in heads:
+        for stream, index in sorted(
+            [*heads, *((key, end - 1) for key, end in self.segments.get_lengths().items())]
+        ):
             # SQLite takes the query's lower bounds only as the start of a range of the index.
             if not (0 <= index < 1 << 53 and 0 <= stream < 1 << 53):
                 raise CorruptDatabaseError(f"entry {index} of stream {stream} is out of range")
@@ -286,6 +343,21 @@ class LogStore:
             _check_integrity(connection)
 
     def _select_contents(self, stream: int, start: int, end: int) -> Iterator[bytes]:
+        """Yield the data of the entries from index `start` up to `end`, or up to a damaged one."""
+        while start < end:
+            segment = self.segments.find_next_segment(stream, start)
+            if segment and segment.start <= start:
+                part_end, contents = segment.end, self.segments.read_contents(segment, start)
+            else:
+                part_end = min(end, segment.start) if segment else end
+                contents = self._select_rows(stream, start, part_end)
+            for data in contents:
+                start += 1
+                yield data
+            if start < part_end:
+                return
+
+    def _select_rows(self, stream: int, start: int, end: int) -> Iterator[bytes]:
         with self._open_transaction() as connection:
             rows = connection.execute(
                 "SELECT CAST(data AS BLOB), CAST(checksum AS INTEGER) FROM entries "
@@ -313,12 +385,6 @@ class LogStore:
         self.tombstones.difference_update(replaced_keys)
         self.tombstones.update(row[:2] for row in rows if row[2] == TOMBSTONE_DATA)
 
-    def _insert_missing_rows(self, entries: Iterable[Entry]) -> None:
-        with self._open_transaction() as connection:
-            connection.executemany(
-                "INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?)", map(_create_row, entries)
-            )
-
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         """Commit at the end of the block. Raises `OSError` if the disk refuses."""
@@ -342,23 +408,18 @@ class LogStore:
             raise CorruptDatabaseError(str(error)) from None
 
 
-def compute_checksum(stream: int, index: int, data: bytes) -> int:
-    """Return the checksum of a row. It covers the key, so a row is valid at one position only."""
-    return zlib.crc32(data, zlib.crc32(_KEY.pack(stream, index)))
-
-
 def _create_row(entry: Entry) -> tuple[int, int, bytes, int]:
     return entry.stream, entry.index, entry.data, compute_checksum(entry.stream, entry.index, entry.data)
 
 
-def _has_expected_schema(connection: sqlite3.Connection) -> bool:
+def _get_schema_version(connection: sqlite3.Connection) -> int | None:
     rows = connection.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master").fetchall()
-    return rows == [(_TABLE_DEFINITION.encode(),), (None,)]
+    return 1 if rows == _SCHEMA_ROWS[:2] else FORMAT_VERSION if rows == _SCHEMA_ROWS else None
 
 
 def _check_integrity(connection: sqlite3.Connection) -> None:
     [version] = connection.execute("PRAGMA user_version").fetchone()
-    if version != FORMAT_VERSION or not _has_expected_schema(connection):
+    if version != _get_schema_version(connection):
         raise CorruptDatabaseError("the schema or its version is damaged")
     # Unlike quick_check, this compares the index with the table.
     [result] = connection.execute("PRAGMA integrity_check(1)").fetchone()

@@ -51,10 +51,14 @@ class ExchangeReply(_TombstoneList):
 
 
 class PullRequest(Struct):
-    """Announces `crash_vector`, then reads one page from `cursors` on; without cursors, none."""
+    """Announces `crash_vector`, then reads one page from `cursors` on; without cursors, none.
+
+    The reply lists the builds in the buckets whose `build_hashes` differ (inventory.py), or all without them.
+    """
 
     crash_vector: CrashVector = (0, 0, 0)
     cursors: Lengths | None = None
+    build_hashes: list[int] | None = None
 
 
 class PullReply(ExchangeReply):
@@ -67,3 +71,7 @@ class PullReply(ExchangeReply):
     disk_state: DiskState = "complete"
     # False while the node holds `crash_vector` only in memory, because its writes fail.
     is_vector_durable: bool = True
+    # Earlier releases list all `builds` instead.
+    build_count: int | None = None
+    # Whether the scrub has yet to read data that was too much to verify at the start.
+    is_verifying: bool = False

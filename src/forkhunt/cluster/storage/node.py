@@ -3,17 +3,17 @@
 import asyncio
 import logging
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
 from pathlib import Path
 from typing import Final
 
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import BuildReplica
-from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, quarantine_entries
+from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME
+from forkhunt.cluster.storage.log_repair import LogRepair
 from forkhunt.cluster.storage.log_replica import LogReplica
-from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
+from forkhunt.cluster.storage.log_store import DATABASE_NAME
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA, create_loss_entry
 from forkhunt.cluster.storage.messages import (
     PAGE_SIZE,
@@ -28,7 +28,7 @@ from forkhunt.cluster.storage.messages import (
 )
 from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, intersect_lengths
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, TRANSFER_TIMEOUT_S, Peer, call_hedged
+from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, TRANSFER_TIMEOUT_S, Peer
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -38,6 +38,13 @@ SCRUB_INTERVAL_S: Final = 3600.0
 # One scrub step blocks requests, so steps are small and spaced: at most 5 MiB a second.
 SCRUB_STEP_SIZE: Final = PAGE_SIZE // 16
 SCRUB_STEP_INTERVAL_S: Final = 0.05
+# Threads hash the builds and segments: at most 40 MiB or 20 files a second.
+SCRUB_FILE_STEP_SIZE: Final = 2 << 20
+# A starting node verifies its database, and this much of its builds and of its segments. The scrub then
+# verifies the rest. A smaller file takes as long as one of `MIN_FILE_SIZE` bytes.
+MAX_START_VERIFICATION_SIZE: Final = 512 << 20
+MIN_FILE_SIZE: Final = 64 << 10
+SEAL_INTERVAL_S: Final = 1.0
 # A peer counts as unreachable once it has failed every pull for this long.
 UNREACHABLE_AFTER_S: Final = 5.0
 
@@ -55,7 +62,7 @@ class StorageNode:
         self._builds = BuildReplica(directory / "builds", self._revoke_votes)
         self.blobs = self._builds.blobs
         disk.delete_temporary_files(directory)
-        self.log = LogReplica(directory, self._revoke_votes)
+        self.log = LogReplica(directory, self._revoke_votes, self._builds.add_references)
         self._own_address = nodes[index]
         self._peers = [peer for other, peer in enumerate(nodes) if other != index]
         self._pull_timeouts_s = dict.fromkeys(self._peers, DEFAULT_TIMEOUT_S)
@@ -67,13 +74,8 @@ class StorageNode:
         self._chosen_incarnation: int | None = None
         # What peers have announced. It exceeds the stored vector while writes fail.
         self._announced_vector: CrashVector = (0, 0, 0)
-        # The database whose entries have all been read since its last repair, with the builds beside it.
-        self._verified_store: LogStore | None = None
-        self._is_structure_verified = True
-        # Damaged entries that were known before the last check of the structure, which is thus not the cause.
-        self._repairable_entries: set[Position] = set()
-        # Damaged entries of which neither peer has an intact copy, although they may have been saved.
-        self._lost_entries: set[Position] = set()
+        self._repair = LogRepair(self.log, self._peers, self._pull_page, self._read_entry, self._revoke_votes)
+        self._is_verifying = False
 
     @property
     def crash_vector(self) -> CrashVector:
@@ -124,12 +126,22 @@ class StorageNode:
             lengths=dict(store.lengths),
             entries=entries,
             tombstones=set(store.tombstones),
-            builds=sorted(self.blobs.digests),
-            is_ready=self.is_ready and self._is_log_verified() and not self._builds.has_repairable_damage(),
+            builds=[],
+            is_ready=self.is_ready
+            and self._repair.is_log_verified()
+            and not self._builds.has_repairable_damage(),
             problems=self._list_problems(),
             disk_state=self._get_disk_state(),
             is_vector_durable=self.crash_vector == store.crash_vector,
+            is_verifying=self._is_verifying,
         )
+
+    async def serve_pull_with_builds(self, request: PullRequest) -> PullReply:
+        """Like `serve_pull`. The builds are listed after the announcement, as catch-up requires."""
+        reply, inventory = self.serve_pull(request), self._builds.inventory
+        reply.builds = await inventory.list_differing_builds(request.build_hashes)
+        reply.build_count = (await inventory.get_summary()).build_count
+        return reply
 
     def read_entries(self, positions: Sequence[Position]) -> list[Entry]:
         """Return the entries at `positions`. Entries are immutable, so one copy is as good as any."""
@@ -143,6 +155,7 @@ class StorageNode:
         """Catch up, repair and scrub until cancelled."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._scrub_periodically())
+            group.create_task(self._seal_periodically())
             for peer in self._peers:
                 group.create_task(self._repair_periodically(peer))
             while True:
@@ -161,7 +174,7 @@ class StorageNode:
             self._chosen_incarnation = await self.choose_incarnation()
         had_data = self._has_data()
         peer_states = await self.pull_from_peers()
-        if self._chosen_incarnation != self.crash_vector[self.index] or not self._is_log_verified():
+        if self._chosen_incarnation != self.crash_vector[self.index] or not self._repair.is_log_verified():
             return
         if "incomplete" in peer_states:
             if self._get_disk_state() == "restored":
@@ -201,30 +214,28 @@ class StorageNode:
         return [reply.disk_state for reply in replies]
 
     async def repair_log(self) -> None:
-        """Repair the damaged entries, and verify the whole log after the last change."""
-        await self._repair_entries()
-        while not self._is_log_verified():
+        """Repair the damaged entries, and verify the database after the last change."""
+        await self._repair.repair_entries()
+        while not self._repair.is_log_verified():
             store = self.log.store
-            if not self._is_structure_verified:
-                await self.log.verify_structure()
-                self._is_structure_verified = True
-            await self.blobs.verify_all_blobs()
-            step_size = SCRUB_STEP_SIZE if self.is_ready else PAGE_SIZE
-            await self.log.verify_entries(step_size, 0.0, self._builds.add_references)
-            self._verified_store = store
-            await self._repair_entries()
+            await self._repair.verify_structure()
+            for sizes in (self.blobs.verify_blobs(), self.log.verify_segments()):
+                self._is_verifying |= not await _consume_sizes(sizes, MAX_START_VERIFICATION_SIZE)
+            await self.log.verify_rows(SCRUB_STEP_SIZE if self.is_ready else PAGE_SIZE, 0.0)
+            self._repair.verified_store = store
+            await self._repair.repair_entries()
 
     async def scrub_data(self) -> None:
         """Read all data from the disk, which marks or rebuilds what is damaged."""
         await self.log.verify_structure()
-        await self.blobs.verify_all_blobs()
-        await self.log.verify_entries(SCRUB_STEP_SIZE, SCRUB_STEP_INTERVAL_S, self._builds.add_references)
+        for sizes in (self.blobs.verify_blobs(), self.log.verify_segments()):
+            async for size in sizes:
+                await asyncio.sleep(SCRUB_STEP_INTERVAL_S * max(1, size / SCRUB_FILE_STEP_SIZE))
+        await self.log.verify_rows(SCRUB_STEP_SIZE, SCRUB_STEP_INTERVAL_S)
+        self._is_verifying = False
 
     def _revoke_votes(self) -> None:
         self._incarnation = self._chosen_incarnation = None
-
-    def _is_log_verified(self) -> bool:
-        return self._verified_store is self.log.store and self.log.store.damaged <= self._lost_entries
 
     def _has_data(self) -> bool:
         return any(self.log.store.lengths.values()) or bool(self.blobs.digests)
@@ -237,7 +248,7 @@ class StorageNode:
 
     def _list_problems(self) -> list[str]:
         problems = [f"build {digest} is lost" for digest in sorted(self._builds.get_lost_digests())]
-        if lost_entries := self._lost_entries & self.log.store.damaged:
+        if lost_entries := self._repair.lost_entries & self.log.store.damaged:
             problems.append(f"records lost: {len(lost_entries)}")
         if write_error := self.log.get_write_error():
             problems.append(write_error)
@@ -248,7 +259,7 @@ class StorageNode:
     async def _require_own_address(self) -> None:
         """Raise if a replacement serves this node's address. The two would supersede each other for ever."""
         try:
-            reply = await self._own_address.post("/v1/pull", PullRequest(), PullReply)
+            reply = await self._own_address.post("/v1/pull", PullRequest(build_hashes=[]), PullReply)
         except UnavailableError:
             return
         if reply.is_ready:
@@ -256,29 +267,24 @@ class StorageNode:
 
     async def _pull_entries(self, peer: Peer) -> PullReply:
         """Copy the entries of `peer`, and return its first reply."""
-        first_reply = await self._pull_page(peer, self.log.store.lengths)
+        summary = await self._builds.inventory.get_summary()
+        first_reply = await self._pull_page(peer, self.log.store.lengths, summary.hashes)
         target = first_reply.lengths
         while not covers_lengths(self.log.store.lengths, target):
+            # Otherwise a long catch-up would fill the database faster than it is sealed.
+            await self.log.seal_entries()
             reply = await self._pull_page(peer, self.log.store.lengths)
             target = intersect_lengths(target, reply.lengths)
             if not reply.entries and not covers_lengths(self.log.store.lengths, target):
                 await self._pull_around_damage(peer, target)
         for position in list(filter(first_reply.has_original, self.log.store.tombstones)):
             with suppress(RequestError):  # The peer's entry is damaged.
-                await self._replace_tombstone(await self._read_entry(position, peer))
+                await self._repair.replace_tombstone(await self._read_entry(position, peer))
         return first_reply
 
     async def _read_entry(self, position: Position, peer: Peer) -> Entry:
         [entry] = await peer.post("/v1/entries", [position], list[Entry], self._pull_timeouts_s[peer])
         return entry
-
-    async def _replace_tombstone(self, entry: Entry) -> None:
-        """A later restore, or an old disk, has brought a lost entry back."""
-        if entry.data != TOMBSTONE_DATA:
-            await self.log.verify_structure()
-            with self.log.use_store() as store:
-                store.repair_entry(entry)
-            self._verified_store, self._is_structure_verified = None, False
 
     async def _pull_around_damage(self, damaged_peer: Peer, target: Lengths) -> None:
         lengths = dict(self.log.store.lengths)
@@ -294,8 +300,10 @@ class StorageNode:
     def _get_other_peer(self, peer: Peer) -> Peer:
         return self._peers[1 - self._peers.index(peer)]
 
-    async def _pull_page(self, peer: Peer, cursors: Lengths | None) -> PullReply:
-        request, started_at = PullRequest(self.crash_vector, cursors), time.monotonic()
+    async def _pull_page(
+        self, peer: Peer, cursors: Lengths | None, build_hashes: Sequence[int] = ()
+    ) -> PullReply:
+        request, started_at = PullRequest(self.crash_vector, cursors, list(build_hashes)), time.monotonic()
         try:
             reply = await peer.post("/v1/pull", request, PullReply, self._pull_timeouts_s[peer])
             self._outages.pop(peer, None)
@@ -313,7 +321,7 @@ class StorageNode:
     def _append_entries(self, entries: Sequence[Entry]) -> None:
         with self.log.use_store() as store:
             store.append_entries(entries)
-        self._builds.add_references(entry.data for entry in entries)
+        self._builds.add_references(entries)
 
     def _merge_crash_vector(self, vector: CrashVector) -> None:
         self._announced_vector = merge_crash_vectors(self._announced_vector, vector)
@@ -329,74 +337,24 @@ class StorageNode:
                 with self._postpone_on_failure():
                     builds = (await self._pull_entries(peer)).builds
                 with self._postpone_on_failure():
-                    await self.blobs.verify_changed_blobs()
+                    await self._builds.inventory.verify_changed_builds()
                     await self._builds.fetch_missing_builds(builds, [peer, self._get_other_peer(peer)])
 
-    async def _repair_entries(self) -> None:
-        """Replace damaged entries one by one."""
-        store = self.log.store
-        if not (damaged := set(store.damaged)) <= self._repairable_entries:
-            await self.log.verify_structure()
-        self._repairable_entries = damaged
-        errors: list[UnavailableError] = []
-        # A lost entry is requested too: an older copy of a peer's disk can bring it back.
-        pending = sorted(damaged, reverse=True)
-        while pending and store is self.log.store:
-            stream, index = position = pending.pop()
-            if position not in store.damaged:
-                continue
-            try:
-                await self._repair_entry(position)
-            except UnavailableError as error:
-                if position not in self._lost_entries:
-                    errors.append(error)
-            if position not in store.damaged:
-                self._repairable_entries.discard(position)
-                self._lost_entries.discard(position)
-                self._verified_store, self._is_structure_verified = None, False
-                # Of consecutive entries that are missing, verification has marked only the first.
-                with self.log.use_store() as current_store:
-                    current_store.read_stream(stream, index + 1, 0)
-                pending.append((stream, index + 1))
-        if errors:
-            raise errors[0]
-
-    async def _repair_entry(self, position: Position) -> None:
-        try:
-            entry = await call_hedged(self._peers, partial(self._read_entry, position), DEFAULT_TIMEOUT_S)
-        except RequestError:
-            await self._abandon_entry(position)
-        else:
-            with self.log.use_store() as store:
-                store.repair_entry(entry)
-            _logger.warning("repaired entry %d of stream %d", position[1], position[0])
-
-    async def _abandon_entry(self, position: Position) -> None:
-        """Drop a damaged entry that neither peer could supply or, if it may be saved, mark it as lost."""
-        stream, index = position
-        replies = [await self._pull_page(peer, None) for peer in self._peers]
-        length = max(reply.lengths.get(stream, 0) for reply in replies)
-        if position not in self.log.store.damaged:
-            return
-        if length <= index and all(reply.disk_state == "complete" for reply in replies):
-            # No peer ever had the entry, so it was not saved.
-            self._revoke_votes()
-            with self.log.use_store() as store:
-                length += store.count_intact_entries(stream, length)
-                quarantine_entries(store, stream, length)
-            _logger.warning("dropped the unsaved entries of stream %d from %d on", stream, length)
-        elif position not in self._lost_entries:
-            self._lost_entries.add(position)
-            _logger.error("no storage node has an intact copy of entry %d of stream %d", index, stream)
+    async def _seal_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(SEAL_INTERVAL_S)
+            if self.is_ready:
+                with self._postpone_on_failure():
+                    await self.log.seal_entries()
 
     async def _scrub_periodically(self) -> None:
-        delay_s = SCRUB_INTERVAL_S
+        due_at = time.monotonic() + SCRUB_INTERVAL_S
         while True:
-            await asyncio.sleep(delay_s)
-            delay_s = REPAIR_INTERVAL_S
-            with self._postpone_on_failure():
-                await self.scrub_data()
-                delay_s = SCRUB_INTERVAL_S
+            await asyncio.sleep(min(SCRUB_INTERVAL_S, SEAL_INTERVAL_S))
+            if time.monotonic() >= due_at or (self._is_verifying and self.is_ready):
+                with self._postpone_on_failure():
+                    await self.scrub_data()
+                    due_at = time.monotonic() + SCRUB_INTERVAL_S
 
     @contextmanager
     def _postpone_on_failure(self) -> Iterator[None]:
@@ -410,3 +368,11 @@ class StorageNode:
             _logger.log(
                 logging.DEBUG if is_disk_full(error) else logging.ERROR, "maintenance postponed: %s", error
             )
+
+
+async def _consume_sizes(sizes: AsyncIterator[int], max_size: int) -> bool:
+    """Return whether `sizes` has ended before their sum exceeded `max_size`."""
+    async for size in sizes:
+        if (max_size := max_size - max(size, MIN_FILE_SIZE)) < 0:
+            return False
+    return True

@@ -13,7 +13,8 @@ from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from forkhunt.cluster.storage.log_store import DATABASE_NAME, DATABASE_PAGE_SIZE, WAL_NAME, compute_checksum
+from forkhunt.cluster.storage.log_store import DATABASE_NAME, DATABASE_PAGE_SIZE, WAL_NAME
+from forkhunt.cluster.storage.segments import compute_checksum
 from forkhunt.cluster.streams import Entry
 
 _WAL_HEADER_SIZE: Final = 32

@@ -65,7 +65,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
         request = await call.read_body(PullRequest)
         if call.identity.role != "storage":
             request.crash_vector = (0, 0, 0)
-        return node.serve_pull(request)
+        return await node.serve_pull_with_builds(request)
 
     async def read_entries(call: Call) -> object:
         return node.read_entries(await call.read_body(list[Position]))
@@ -103,13 +103,16 @@ def _create_routes(node: StorageNode) -> list[Route]:
         return None
 
     async def collect_metrics() -> list[Metric]:
-        status = node.serve_pull(PullRequest())
+        status = await node.serve_pull_with_builds(PullRequest(build_hashes=[]))
         is_ready = status.is_ready and not status.problems
         disk_usage = shutil.disk_usage(node.directory)
         return [
             create_metric("storage_ready", "Whether the node's state is ready.", is_ready),
             create_metric("storage_records", "Records on disk.", sum(status.lengths.values())),
-            create_metric("storage_builds", "Builds on disk.", len(status.builds)),
+            create_metric("storage_builds", "Builds on disk.", status.build_count or 0),
+            create_metric(
+                "storage_verifying", "Whether data from before the start is unverified.", status.is_verifying
+            ),
             create_metric("storage_free_bytes", "Free space in the file system.", disk_usage.free),
             create_metric("storage_capacity_bytes", "Size of the file system.", disk_usage.total),
         ]

@@ -25,14 +25,15 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
         status = NodeStatus(name, str(address))
         try:
             if name.startswith("storage"):
-                body = msgspec.msgpack.encode(PullRequest())
+                body = msgspec.msgpack.encode(PullRequest(build_hashes=[]))
                 content = ConnectionPool(tls, address, name).send_request("POST", "/v1/pull", body, TIMEOUT_S)
                 reply = msgspec.msgpack.decode(content, type=PullReply)
                 status.state = (
                     ("degraded" if reply.problems else "ready") if reply.is_ready else "catching_up"
                 )
                 status.error = "; ".join(reply.problems) or None
-                status.record_count, status.build_count = sum(reply.lengths.values()), len(reply.builds)
+                status.record_count, status.is_verifying = sum(reply.lengths.values()), reply.is_verifying
+                status.build_count = reply.build_count or len(reply.builds)
             else:
                 content = ConnectionPool(tls, address, "coordinator").send_request(
                     "GET", "/v1/health?probes_storage=true", None, TIMEOUT_S

@@ -13,7 +13,7 @@ from aiohttp.abc import AbstractStreamWriter
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import quorum
-from forkhunt.cluster.storage.messages import Acknowledgement, PullReply, PullRequest
+from forkhunt.cluster.storage.messages import Acknowledgement
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.peers import (
     TRANSFER_TIMEOUT_S,
@@ -85,11 +85,11 @@ class BuildCache:
         return path
 
     async def _restore_lost_build(self, digest: str) -> None:
-        calls = (node.post("/v1/pull", PullRequest(), PullReply) for node in self._nodes)
-        results = await asyncio.gather(*calls, return_exceptions=True)
-        replies = [result for result in results if isinstance(result, PullReply)]
+        votes = await asyncio.gather(
+            *(_request_vote(node, digest) for node in self._nodes), return_exceptions=True
+        )
         # A saved build is on one node of any two. From there, repair copies it to the others.
-        if len(replies) >= 2 and not any(digest in reply.builds for reply in replies):
+        if votes.count(None) >= 2 and not any(isinstance(vote, Acknowledgement) for vote in votes):
             _logger.warning("the storage nodes lack build %s; saving the cached copy", digest)
             await self.save_build(digest)
 
