@@ -5,6 +5,9 @@
  * A build is acknowledged and pulled by the same rules, so the record stands for one too. A starting node
  * verifies its disk first, which makes a corrupt copy an absent one: DISK_LOSS covers corruption.
  *
+ * -DEXCLUSIONS=<n> lets ready nodes exclude a peer n times, at any moment (storage.exclusion). A starting
+ * node can then catch up from a single peer, which holds all saved data.
+ *
  * -DNO_<RULE> removes a rule. -DREACH=<flag> fails once that flag is set. To print a counterexample:
  *   spin -DNO_FSYNC -run -bfs storage.pml && spin -DNO_FSYNC -t storage.pml
  */
@@ -30,6 +33,16 @@
 #define is_allowed(kind, node) (fault_count < MAX_FAULTS)
 #endif
 
+#ifdef EXCLUSIONS
+#define MAX_REVOCATIONS exclusion_count
+/* The node that revokes first. Nodes differ only in the order in which they ask their peers. */
+#ifndef FIRST_HOLDER
+#define FIRST_HOLDER 0
+#endif
+#else
+#define MAX_REVOCATIONS 0
+#endif
+
 #define NONE 3
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define first_peer(node) (node == 0 -> 1 : 0)
@@ -39,9 +52,14 @@
 
 mtype = { KILL, KILL_BEFORE_FSYNC, POWER_LOSS, DISK_LOSS };
 /* ASK is choose_incarnation, and PULL is pull_from_peers. */
-mtype = { ASK_FIRST, ASK_SECOND, PULL_FIRST, PULL_SECOND, READY };
+mtype = { ASK_FIRST, ASK_SECOND, PULL_FIRST, PULL_SECOND, ASK_SOLE, PULL_SOLE, READY };
 
+#ifdef EXCLUSIONS
+/* `revoked` is in memory only. In a reply, `is_sufficient` says that the puller needs no other peer. */
+typedef Content { bit has_record; bit is_sufficient; byte vector[3]; byte revoked[3] };
+#else
 typedef Content { bit has_record; byte vector[3] };
+#endif
 
 Content visible[3];  /* What a node reads, including the page cache. */
 Content durable[3];  /* What survives a power loss. */
@@ -51,6 +69,12 @@ Content pull[3];     /* A node's pull request or, once it is served, the reply. 
 bool is_served[3];
 byte unrepaired_node = NONE;
 byte fault_count;
+#ifdef EXCLUSIONS
+byte exclusion_count;
+byte sole_peer[3] = NONE;  /* The one peer that a node pulls from, to catch up or to confirm an exclusion. */
+byte excluded[3] = NONE;   /* The peer whose confirmed exclusion makes a node hold all saved data. */
+byte excluded_incarnation[3];
+#endif
 
 /* The first reply of an exchange, which the coordinator can hold for any time. */
 byte first_node = NONE, first_incarnation;
@@ -62,7 +86,7 @@ bool saved_record_survives = true, list_only_grows = true, catch_up_terminates =
 bool restore_record_is_read = true;
 #ifdef REACH
 bool reply_superseded, write_back_needed, shown_after_two_disk_losses, all_ready_after_two_restarts;
-bool has_two_starting_nodes;
+bool has_two_starting_nodes, ready_from_one_peer_after_disk_loss;
 byte disk_loss_count;
 #define mark(flag, condition) flag = (condition); assert(!REACH)
 #else
@@ -71,6 +95,13 @@ byte disk_loss_count;
 
 #define all_ready (phase[0] == READY && phase[1] == READY && phase[2] == READY)
 #define exceeds_vector(a, b) (a.vector[0] > b.vector[0] || a.vector[1] > b.vector[1] || a.vector[2] > b.vector[2])
+#define third_node(a, b) (3 - (a) - (b))
+/* What a node's vote gives as the incarnation of `other`. A revoked one counts as superseded. */
+#if defined(EXCLUSIONS) && !defined(NO_REVOCATION_IN_VOTES)
+#define vote_for(node, other) max(visible[node].vector[other], visible[node].revoked[other] + 1)
+#else
+#define vote_for(node, other) visible[node].vector[other]
+#endif
 #define pair_misses_record(a, b) \
     (phase[a] == READY && phase[b] == READY && !visible[a].has_record && !visible[b].has_record)
 
@@ -81,6 +112,22 @@ inline set_content(content, record, v0, v1, v2) {
 inline copy_content(to, from) {
     set_content(to, from.has_record, from.vector[0], from.vector[1], from.vector[2])
 }
+
+#ifdef EXCLUSIONS
+inline set_revocations(content, r0, r1, r2) {
+    content.revoked[0] = r0; content.revoked[1] = r1; content.revoked[2] = r2
+}
+
+inline merge_revocations(into, other) {
+    into.revoked[0] = max(into.revoked[0], other.revoked[0]);
+    into.revoked[1] = max(into.revoked[1], other.revoked[1]);
+    into.revoked[2] = max(into.revoked[2], other.revoked[2])
+}
+
+inline copy_revocations(to, from) {
+    set_revocations(to, from.revoked[0], from.revoked[1], from.revoked[2])
+}
+#endif
 
 inline merge_vector(into, other) {
     into.vector[0] = max(into.vector[0], other.vector[0]);
@@ -119,6 +166,17 @@ inline store_record(receiver, is_sent) {
 inline enter_phase(puller, next_phase) {
     phase[puller] = next_phase;
     is_served[puller] = false;
+#ifdef EXCLUSIONS
+    sole_peer[puller] = (next_phase == ASK_SOLE || next_phase == PULL_SOLE -> sole_peer[puller] : NONE);
+#ifndef NO_EXCLUSION_RESET
+    excluded[puller] = NONE; excluded_incarnation[puller] = 0;
+#endif
+    pull[puller].is_sufficient = false;
+    if
+    :: next_phase == READY -> set_revocations(pull[puller], 0, 0, 0)
+    :: else -> copy_revocations(pull[puller], visible[puller])
+    fi;
+#endif
     if
     :: next_phase == READY ->
         set_content(pull[puller], 0, 0, 0, 0);
@@ -133,6 +191,9 @@ inline start_node(starter) {
     has_two_starting_nodes = has_two_starting_nodes || phase[first_peer(starter)] == ASK_FIRST;
 #endif
     incarnation[starter] = 0;
+#ifdef EXCLUSIONS
+    set_revocations(visible[starter], 0, 0, 0);
+#endif
 #ifndef NO_STARTUP_FSYNC
     commit_writes(starter);
 #endif
@@ -148,36 +209,113 @@ inline cut_power(victim) {
     start_node(victim)
 }
 
+#ifdef NO_EXCLUSION_EXPIRY
+#define is_still_excluded(peer) true
+#else
+#define is_still_excluded(peer) (visible[peer].vector[excluded[peer]] == excluded_incarnation[peer])
+#endif
+#if defined(NO_EXCLUSION)
+#define holds_saved_data(peer, puller) (phase[peer] == READY)
+#elif defined(NO_EXCLUDED_PULLER_CHECK)
+#define holds_saved_data(peer, puller) (excluded[peer] == puller || \
+    excluded[peer] != NONE && is_still_excluded(peer))
+#else
+#define holds_saved_data(peer, puller) (excluded[peer] == third_node(peer, puller) && is_still_excluded(peer))
+#endif
+
+#ifdef EXCLUSIONS
+#define is_revoked(node, other) (visible[node].revoked[other] >= visible[node].vector[other])
+#define is_current(node) (incarnation[node] == visible[node].vector[node] && !is_revoked(node, node))
+
+/* A ready node that learns of its own revocation catches up again. */
+inline store_revocations(learner, source) {
+    merge_revocations(visible[learner], source);
+    if
+    :: phase[learner] == READY && is_revoked(learner, learner) -> enter_phase(learner, ASK_FIRST)
+    :: else
+    fi
+}
+
+/* Any pull that carries the revocation of the third node confirms that node's exclusion. */
+inline start_confirmation(node, partner) {
+    phase[node] == READY && sole_peer[node] == NONE && exclusion_count < EXCLUSIONS &&
+    (exclusion_count > 0 || node == FIRST_HOLDER && partner == (FIRST_HOLDER + 1) % 3) ->
+    printf("node %d revokes the incarnation of node %d\n", node, third_node(node, partner));
+    exclusion_count++;
+    visible[node].revoked[third_node(node, partner)] = visible[node].vector[third_node(node, partner)];
+    sole_peer[node] = partner;
+    copy_content(pull[node], visible[node]); copy_revocations(pull[node], visible[node]);
+    excluded[node] = NONE; excluded_incarnation[node] = visible[node].vector[third_node(node, partner)]
+}
+
+inline choose_sole_peer(node, partner) {
+    !is_served[node] && (phase[node] == ASK_FIRST || phase[node] == PULL_FIRST) && holds_saved_data(partner, node) ->
+    sole_peer[node] = partner;
+    phase[node] = (phase[node] == ASK_FIRST -> ASK_SOLE : PULL_SOLE)
+}
+#else
+#define is_current(node) (incarnation[node] == visible[node].vector[node])
+#endif
+
 inline receive_pull_reply(node) {
 #ifdef NO_INCARNATION_FROM_PEERS
     pull[node].vector[node] = 0;
 #endif
     store_vector(node, pull[node]);
     store_record(node, pull[node].has_record);
+#ifdef EXCLUSIONS
+    merge_revocations(visible[node], pull[node]);
+#endif
     if
     :: phase[node] == ASK_FIRST -> enter_phase(node, ASK_SECOND)
+#ifdef EXCLUSIONS
+    :: phase[node] == READY ->
+        if
+        :: is_revoked(node, node) -> enter_phase(node, ASK_FIRST)
+        :: else ->
+            excluded[node] = (pull[node].is_sufficient -> third_node(node, sole_peer[node]) : NONE);
+            sole_peer[node] = NONE; is_served[node] = false; pull[node].is_sufficient = false;
+            set_content(pull[node], 0, 0, 0, 0); set_revocations(pull[node], 0, 0, 0)
+        fi
+    :: phase[node] == ASK_SOLE && !pull[node].is_sufficient -> enter_phase(node, ASK_FIRST)
+    :: phase[node] == PULL_SOLE && !pull[node].is_sufficient -> enter_phase(node, PULL_FIRST)
+    :: phase[node] == ASK_SECOND || phase[node] == ASK_SOLE && pull[node].is_sufficient ->
+#else
     :: phase[node] == ASK_SECOND ->
+#endif
         visible[node].vector[node]++;
         incarnation[node] = visible[node].vector[node];
         commit_writes(node);
         /* Each repetition of catch-up takes a new incarnation, so this bound excludes a livelock. */
-        check(catch_up_terminates, incarnation[node] <= 1 + 2 * fault_count);
+        check(catch_up_terminates, incarnation[node] <= 1 + 2 * fault_count + MAX_REVOCATIONS);
         enter_phase(node, PULL_FIRST)
 #ifdef NO_SECOND_PEER
     :: phase[node] == PULL_FIRST -> enter_phase(node, READY)
 #else
     :: phase[node] == PULL_FIRST -> enter_phase(node, PULL_SECOND)
 #endif
+#ifdef EXCLUSIONS
+    :: phase[node] == PULL_SECOND || phase[node] == PULL_SOLE && pull[node].is_sufficient ->
+        mark(ready_from_one_peer_after_disk_loss, phase[node] == PULL_SOLE && disk_loss_count > 0);
+#else
     :: phase[node] == PULL_SECOND ->
+#endif
         if
-        :: incarnation[node] == visible[node].vector[node] -> enter_phase(node, READY)
+        :: is_current(node) -> enter_phase(node, READY)
         :: else -> incarnation[node] = 0; enter_phase(node, ASK_FIRST)
         fi
     fi;
     mark(all_ready_after_two_restarts, all_ready && has_two_starting_nodes)
 }
 
-#define pulled_peer(node) \
+#ifdef EXCLUSIONS
+#define pulled_peer(node) (sole_peer[node] == NONE -> next_peer(node) : sole_peer[node])
+#define is_pulling(node) (phase[node] != READY || sole_peer[node] != NONE)
+#else
+#define pulled_peer(node) next_peer(node)
+#define is_pulling(node) (phase[node] != READY)
+#endif
+#define next_peer(node) \
     (phase[node] == ASK_FIRST || phase[node] == PULL_FIRST -> first_peer(node) : second_peer(node))
 #ifdef NO_PULL_DURING_CATCH_UP
 #define serves_pulls(node) (phase[node] == READY)
@@ -202,8 +340,23 @@ inline serve_pull(node) {
 #elif !defined(NO_INCARNATION_ANNOUNCEMENT)
     store_vector(peer, pull[node]);
 #endif
+#ifdef EXCLUSIONS
+#ifndef NO_REVOCATION_AT_PARTNER
+    store_revocations(peer, pull[node]);
+#endif
+    copy_revocations(pull[node], visible[peer]);
+    if
+#ifdef NO_READY_PARTNER
+    :: phase[node] == READY -> pull[node].is_sufficient = true
+#else
+    :: phase[node] == READY -> pull[node].is_sufficient = (phase[peer] == READY)
+#endif
+    :: else -> pull[node].is_sufficient = sole_peer[node] != NONE && holds_saved_data(peer, node)
+    fi;
+#endif
     copy_content(pull[node], visible[peer]);
-    pull[node].has_record = pull[node].has_record && (phase[node] == PULL_FIRST || phase[node] == PULL_SECOND);
+    pull[node].has_record = pull[node].has_record &&
+        phase[node] != ASK_FIRST && phase[node] != ASK_SECOND && phase[node] != ASK_SOLE;
     is_served[node] = true;
     peer = 0
 }
@@ -244,10 +397,23 @@ inline kill_before_fsync(node, sender) {
 #define can_lose_disk(node) (unrepaired_node == NONE || unrepaired_node == node)
 #endif
 
+#define learns_revocation(a, b) (visible[b].revoked[0] > visible[a].revoked[0] || \
+    visible[b].revoked[1] > visible[a].revoked[1] || visible[b].revoked[2] > visible[a].revoked[2])
+
 proctype StorageNode(byte node) {
     byte peer;
     do
-    :: d_step { phase[node] != READY && !is_served[node] && serves_pulls(pulled_peer(node)) -> serve_pull(node) }
+#ifdef EXCLUSIONS
+    :: d_step { start_confirmation(node, first_peer(node)) }
+    :: d_step { start_confirmation(node, second_peer(node)) }
+    :: d_step { choose_sole_peer(node, first_peer(node)) }
+    :: d_step { choose_sole_peer(node, second_peer(node)) }
+    :: d_step { phase[node] == READY && learns_revocation(node, first_peer(node)) ->
+        store_vector(node, visible[first_peer(node)]); store_revocations(node, visible[first_peer(node)]) }
+    :: d_step { phase[node] == READY && learns_revocation(node, second_peer(node)) ->
+        store_vector(node, visible[second_peer(node)]); store_revocations(node, visible[second_peer(node)]) }
+#endif
+    :: d_step { is_pulling(node) && !is_served[node] && serves_pulls(pulled_peer(node)) -> serve_pull(node) }
     :: d_step { is_served[node] -> receive_pull_reply(node) }
     /* Stands for other coordinators' writes and write-backs, for late requests, and for repair. */
     :: d_step {
@@ -285,11 +451,17 @@ inline finish_round(is_shown) {
     is_saved = is_saved || is_shown
 }
 
-/* The code also lets the first reply supersede the second. Omitting that only adds behaviors. */
+/* The code also lets the first reply supersede the second. Only an exclusion depends on that. */
+#ifdef EXCLUSIONS
+byte first_vote[3];
+#define is_superseded_by_first(second) (first_vote[second] > visible[second].vector[second])
+#else
+#define is_superseded_by_first(second) false
+#endif
 #ifdef NO_CRASH_VECTORS
 #define supersedes_first(second) false
 #else
-#define supersedes_first(second) (visible[second].vector[first_node] > first_incarnation)
+#define supersedes_first(second) (vote_for(second, first_node) > first_incarnation || is_superseded_by_first(second))
 #endif
 #ifdef NO_MAJORITY
 #define completes_majority(second) true
@@ -305,6 +477,9 @@ inline exchange_entries(node) {
     if
     :: first_node == NONE ->
         was_saved_before_read = is_saved;
+#ifdef EXCLUSIONS
+        first_vote[0] = vote_for(node, 0); first_vote[1] = vote_for(node, 1); first_vote[2] = vote_for(node, 2);
+#endif
         first_node = node; first_incarnation = visible[node].vector[node]; first_has_record = visible[node].has_record
     :: else ->
         if
@@ -319,6 +494,9 @@ inline exchange_entries(node) {
             mark(write_back_needed, is_saved)
 #endif
         fi;
+#ifdef EXCLUSIONS
+        first_vote[0] = 0; first_vote[1] = 0; first_vote[2] = 0;
+#endif
         first_node = NONE; first_incarnation = 0; first_has_record = 0; was_saved_before_read = false
     fi
 }

@@ -23,6 +23,10 @@ COMPLETE_MODELS = [
     ("storage", "RESTORE=0 MAX_FAULTS=0"),
     ("storage", "RESTORE=1 MAX_FAULTS=0"),
     ("storage", "RESTORE=2 MAX_FAULTS=0"),
+    ("storage", "EXCLUSIONS=1 MAX_FAULTS=1 FIRST_HOLDER=0"),
+    ("storage", "EXCLUSIONS=1 MAX_FAULTS=1 FIRST_HOLDER=1"),
+    ("storage", "EXCLUSIONS=1 MAX_FAULTS=1 FIRST_HOLDER=2"),
+    ("storage", "EXCLUSIONS=3 MAX_FAULTS=0"),
     ("gate", "RESTORE"),
     ("gate", "REPEATED_SUBMISSION"),
 ]
@@ -54,6 +58,13 @@ REQUIRED_RULES = [
     ("gate", "NO_NEW_ROUND", "PROMISES_ONLY", STALE_VERDICT),
     ("gate", "NO_SECOND_READ", "", {"clean_covers_close"}),
     ("gate", "NO_RESTORE_RECORD", "RESTORE PROMISES_ONLY", {"clean_is_not_stale"}),  # 10
+    ("storage", "NO_EXCLUSION", "EXCLUSIONS=1 MAX_FAULTS=1", LOST_RECORD),  # 11
+    ("storage", "NO_REVOCATION_IN_VOTES", "EXCLUSIONS=1 MAX_FAULTS=1", LOST_RECORD),
+    ("storage", "NO_REVOCATION_AT_PARTNER", "EXCLUSIONS=1 MAX_FAULTS=1", LOST_RECORD),
+    ("storage", "NO_READY_PARTNER", "EXCLUSIONS=1 MAX_FAULTS=2", LOST_RECORD),
+    ("storage", "NO_EXCLUSION_EXPIRY", "EXCLUSIONS=1 MAX_FAULTS=1", LOST_RECORD),
+    ("storage", "NO_EXCLUSION_RESET", "EXCLUSIONS=1 MAX_FAULTS=2", LOST_RECORD),
+    ("storage", "NO_EXCLUDED_PULLER_CHECK", "EXCLUSIONS=1 MAX_FAULTS=1", LOST_RECORD),
     ("storage", "NO_DISK_LOSS_LIMIT", "", LOST_RECORD),  # The assumption of one unrepaired disk.
 ]
 
@@ -63,6 +74,7 @@ REACHABLE_STATES = [
     ("storage", "write_back_needed", "MAX_FAULTS=0"),
     ("storage", "shown_after_two_disk_losses", ""),
     ("storage", "all_ready_after_two_restarts", ""),
+    ("storage", "ready_from_one_peer_after_disk_loss", "EXCLUSIONS=1 MAX_FAULTS=1"),
     ("gate", "clean_after_unit", ""),
     ("gate", "clean_before_late_unit", ""),
     ("gate", "blocked", ""),
