@@ -168,9 +168,7 @@ inline enter_phase(puller, next_phase) {
     is_served[puller] = false;
 #ifdef EXCLUSIONS
     sole_peer[puller] = (next_phase == ASK_SOLE || next_phase == PULL_SOLE -> sole_peer[puller] : NONE);
-#ifndef NO_EXCLUSION_RESET
     excluded[puller] = NONE; excluded_incarnation[puller] = 0;
-#endif
     pull[puller].is_sufficient = false;
     if
     :: next_phase == READY -> set_revocations(pull[puller], 0, 0, 0)

@@ -84,7 +84,7 @@ class ServerOptions(NodeOptions):
 
 @options.expand_parameter("node", ServerOptions)
 def run_storage(node: ServerOptions) -> None:
-    """Run a storage node. It answers only after it has verified its disk and caught up from both others."""
+    """Run a storage node. It answers only after it has verified its disk and caught up from the others."""
     from forkhunt.cluster.storage.server import serve_storage
     from forkhunt.cluster.transport.serving import run_until_stopped
 

@@ -1,6 +1,8 @@
 """The cluster directory: node addresses in `cluster.json`, and certificates under `tls/`."""
 
+import logging
 import ssl
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
@@ -11,12 +13,16 @@ from forkhunt.model.errors import InputError
 
 CONFIG_NAME: Final = "cluster.json"
 STORAGE_COUNT: Final = 3
+RELOAD_INTERVAL_S: Final = 1.0
+ERROR_RELOAD_DELAY_S: Final = 5.0
 
 Role = Literal["reader", "checker", "worker", "admin", "coordinator", "storage"]
 READERS: Final[tuple[Role, ...]] = ("reader", "admin")
 CHECKERS: Final[tuple[Role, ...]] = ("checker", "admin")
 CHECK_READERS: Final[tuple[Role, ...]] = ("checker", *READERS)
 WORKERS: Final[tuple[Role, ...]] = ("worker",)
+
+_logger = logging.getLogger(__name__)
 
 
 class Endpoint(NamedTuple):
@@ -67,6 +73,22 @@ class Cluster:
         self.storage = [parse_address(text) for text in storage or file.storage]
         self.coordinators = [parse_address(text) for text in coordinators or file.coordinators]
         validate_addresses(self.storage, self.coordinators)
+        self._overrides = storage, coordinators
+        self._reload_at = time.monotonic() + RELOAD_INTERVAL_S
+
+    def get_address(self, role: Literal["storage", "coordinator"], index: int) -> Endpoint:
+        """Return a server's address in the current file, so that a machine is replaced without restarts."""
+        if time.monotonic() >= self._reload_at:
+            self._reload_at = time.monotonic() + RELOAD_INTERVAL_S
+            try:
+                current = Cluster(self.directory, *self._overrides)
+                if len(current.coordinators) != len(self.coordinators):
+                    raise InputError("another number of coordinators needs a restart")
+                self.storage, self.coordinators = current.storage, current.coordinators
+            except (InputError, OSError) as error:
+                self._reload_at += ERROR_RELOAD_DELAY_S
+                _logger.warning("keeping the previous addresses: %s", error)
+        return (self.storage if role == "storage" else self.coordinators)[index]
 
     def get_identity_path(self, name: str) -> Path:
         """Return the file with the certificate and private key of the identity `name`."""

@@ -69,10 +69,10 @@ class BuildReplica:
                     self._missing.update(digest for digest in digests if digest not in self.blobs.digests)
 
     async def fetch_missing_builds(self, listed: Collection[str], peers: Sequence[Peer]) -> None:
-        """Copy the `listed`, referenced and damaged builds. Raises while a peer may hold a missing one."""
+        """Copy the `listed`, referenced and damaged builds. Raises while a listed or damaged one may come."""
         errors: list[Exception] = []
         # A reference that arrives during a download can be newer than the peers' answers.
-        referenced = set(self._missing)
+        referenced, listed = set(self._missing), set(listed)
         for digest in sorted({*listed, *referenced, *self.blobs.damaged}):
             download = partial(
                 call_hedged, peers, partial(download_build, digest, self.blobs), TRANSFER_TIMEOUT_S
@@ -91,7 +91,9 @@ class BuildReplica:
                     self._lost.add(digest)
                     _logger.error("no storage node has an intact copy of build %s; upload it again", digest)
             except (UnavailableError, OSError) as error:
-                errors.append(error)
+                # A saved build is listed. Another is requested again later, when both peers can answer.
+                if digest in listed or digest in self.blobs.damaged or isinstance(error, OSError):
+                    errors.append(error)
         if errors:
             raise errors[0]
 

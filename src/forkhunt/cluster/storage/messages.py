@@ -59,6 +59,8 @@ class PullRequest(Struct):
     crash_vector: CrashVector = (0, 0, 0)
     cursors: Lengths | None = None
     build_hashes: list[int] | None = None
+    # As in exclusion.py.
+    revoked: CrashVector = (0, 0, 0)
 
 
 class PullReply(ExchangeReply):
@@ -75,3 +77,8 @@ class PullReply(ExchangeReply):
     build_count: int | None = None
     # Whether the scrub has yet to read data that was too much to verify at the start.
     is_verifying: bool = False
+    # As in exclusion.py. Earlier releases ignore revocations, and leave `revoked` out.
+    revoked: CrashVector | None = None
+    down_nodes: list[int] = []
+    # While this is set, the node holds all saved data, for any other node than that one.
+    excluded_node: int | None = None

@@ -1,4 +1,4 @@
-"""A storage node's life cycle: verify its disk, catch up from both peers, then serve, repair and scrub."""
+"""A storage node's life cycle: verify its disk, catch up from its peers, then serve, repair and scrub."""
 
 import asyncio
 import logging
@@ -11,6 +11,7 @@ from typing import Final
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import BuildReplica
 from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME
+from forkhunt.cluster.storage.exclusion import Exclusion
 from forkhunt.cluster.storage.log_repair import LogRepair
 from forkhunt.cluster.storage.log_replica import LogReplica
 from forkhunt.cluster.storage.log_store import DATABASE_NAME
@@ -28,7 +29,13 @@ from forkhunt.cluster.storage.messages import (
 )
 from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, intersect_lengths
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.cluster.transport.peers import DEFAULT_TIMEOUT_S, TRANSFER_TIMEOUT_S, Peer
+from forkhunt.cluster.transport.peers import (
+    DEFAULT_TIMEOUT_S,
+    TRANSFER_TIMEOUT_S,
+    Peer,
+    call_hedged,
+    cancel_futures,
+)
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -47,6 +54,8 @@ MIN_FILE_SIZE: Final = 64 << 10
 SEAL_INTERVAL_S: Final = 1.0
 # A peer counts as unreachable once it has failed every pull for this long.
 UNREACHABLE_AFTER_S: Final = 5.0
+# How long a stopping node waits for a peer to take its data.
+HANDOVER_TIMEOUT_S: Final = 3.0
 
 _logger = logging.getLogger(__name__)
 
@@ -63,7 +72,10 @@ class StorageNode:
         self.blobs = self._builds.blobs
         disk.delete_temporary_files(directory)
         self.log = LogReplica(directory, self._revoke_votes, self._builds.add_references)
-        self._own_address = nodes[index]
+        self._nodes = nodes
+        self._exclusion = Exclusion()
+        # Peers that run an earlier release, and so would not notice their revocation.
+        self._legacy_peers: set[Peer] = set()
         self._peers = [peer for other, peer in enumerate(nodes) if other != index]
         self._pull_timeouts_s = dict.fromkeys(self._peers, DEFAULT_TIMEOUT_S)
         # For each peer whose last pull failed: the times of the first and the last failure in a row.
@@ -85,7 +97,7 @@ class StorageNode:
     @property
     def is_ready(self) -> bool:
         """Whether this node can answer reads and acknowledge writes."""
-        return self._incarnation == self.crash_vector[self.index]
+        return self._is_current(self._incarnation)
 
     def close(self) -> None:
         """Close the database."""
@@ -95,7 +107,7 @@ class StorageNode:
         """Return this node's vote, which is valid only after it has caught up."""
         if not self.is_ready:
             raise UnavailableError(f"storage node {self.index} is catching up")
-        return Acknowledgement(self.index, self.crash_vector)
+        return Acknowledgement(self.index, self._exclusion.get_vote_vector(self.crash_vector))
 
     def exchange_entries(self, request: ExchangeRequest) -> ExchangeReply:
         """Serve a coordinator's write and read."""
@@ -116,10 +128,14 @@ class StorageNode:
 
     def serve_pull(self, request: PullRequest) -> PullReply:
         """Serve a peer, even during catch-up: otherwise two restarted nodes would wait for each other."""
+        self._exclusion.merge_revocations(request.revoked)
         with suppress(OSError):  # `is_vector_durable` reports it.
             self._merge_crash_vector(request.crash_vector)
         with self.log.use_store() as store:
             entries = [] if request.cursors is None else store.read_page(request.cursors)
+        is_ready = (
+            self.is_ready and self._repair.is_log_verified() and not self._builds.has_repairable_damage()
+        )
         return PullReply(
             node=self.index,
             crash_vector=self.crash_vector,
@@ -127,13 +143,16 @@ class StorageNode:
             entries=entries,
             tombstones=set(store.tombstones),
             builds=[],
-            is_ready=self.is_ready
-            and self._repair.is_log_verified()
-            and not self._builds.has_repairable_damage(),
+            is_ready=is_ready,
             problems=self._list_problems(),
             disk_state=self._get_disk_state(),
             is_vector_durable=self.crash_vector == store.crash_vector,
             is_verifying=self._is_verifying,
+            revoked=self._exclusion.revoked,
+            down_nodes=list(self._exclusion.down_incarnations),
+            excluded_node=self._exclusion.get_excluded_node(self._incarnation, self.crash_vector)
+            if is_ready
+            else None,
         )
 
     async def serve_pull_with_builds(self, request: PullRequest) -> PullReply:
@@ -165,16 +184,16 @@ class StorageNode:
                 await asyncio.sleep(CATCH_UP_RETRY_S)
 
     async def catch_up(self) -> None:
-        """Become ready. The disk may be old, empty or corrupt, so only both peers hold all saved data."""
-        if self._chosen_incarnation not in (None, self.crash_vector[self.index]):
+        """Become ready. The disk may be old, empty or corrupt, so only the peers hold all saved data."""
+        if self._chosen_incarnation is not None and not self._is_current(self._chosen_incarnation):
             await self._require_own_address()
         # This can drop entries, so it precedes the incarnation that revokes the votes for them.
         await self.repair_log()
-        if self._chosen_incarnation != self.crash_vector[self.index]:
+        if not self._is_current(self._chosen_incarnation):
             self._chosen_incarnation = await self.choose_incarnation()
         had_data = self._has_data()
         peer_states = await self.pull_from_peers()
-        if self._chosen_incarnation != self.crash_vector[self.index] or not self._repair.is_log_verified():
+        if not self._is_current(self._chosen_incarnation) or not self._repair.is_log_verified():
             return
         if "incomplete" in peer_states:
             if self._get_disk_state() == "restored":
@@ -190,9 +209,8 @@ class StorageNode:
         _logger.info("storage node %d is ready as incarnation %s", self.index, self._incarnation)
 
     async def choose_incarnation(self) -> int:
-        """Persist and return an incarnation above any that this node or either peer has seen."""
-        for peer in self._peers:
-            await self._pull_page(peer, None)
+        """Persist and return an incarnation above any with which this node has voted."""
+        await self._find_sources()
         vector = list(self.crash_vector)
         vector[self.index] += 1
         with self.log.use_store() as store:
@@ -200,8 +218,13 @@ class StorageNode:
         return vector[self.index]
 
     async def pull_from_peers(self) -> list[DiskState]:
-        """Copy everything that either peer holds once it knows the new incarnation. Return their states."""
-        replies = [await self._pull_entries(peer) for peer in self._peers]
+        """Copy everything that the sources hold once they know the new incarnation. Return their states."""
+        sources = await self._find_sources()
+        replies = [await self._pull_entries(peer) for peer in sources]
+        if len(sources) == 1 and not (
+            self._is_sufficient(replies[0]) and covers_lengths(self.log.store.lengths, replies[0].lengths)
+        ):
+            raise UnavailableError(f"storage node {replies[0].node} no longer holds all saved data")
         # Two disks outlast the loss of one. A peer that forgets the incarnation learns it when it catches up.
         if not any(reply.is_vector_durable for reply in replies):
             raise UnavailableError("neither peer can persist the new incarnation")
@@ -210,8 +233,44 @@ class StorageNode:
                 if (stream, index) not in store.tombstones and store.read_stream(stream, index, 0):
                     raise UnavailableError("a peer has yet to replace a tombstone by this node's entry")
         builds = [digest for reply in replies for digest in reply.builds]
-        await self._builds.fetch_missing_builds(builds, self._peers)
+        await self._builds.fetch_missing_builds(builds, [sources[0], self._get_other_peer(sources[0])])
         return [reply.disk_state for reply in replies]
+
+    async def repair_from_peer(self, peer: Peer) -> None:
+        """Copy what `peer` holds. If the third node is down for both, exclude it."""
+        incarnation, other_peer = self._incarnation, self._get_other_peer(peer)
+        other = self._nodes.index(other_peer)
+        revoked_incarnation = self._exclusion.revoked[other]
+        reply = await self._pull_entries(peer)
+        await self._builds.fetch_missing_builds(reply.builds, [peer, other_peer])
+        if not reply.is_ready or reply.revoked is None:
+            return
+        has_builds = all(digest in self.blobs.digests for digest in reply.builds)
+        if revoked_incarnation and has_builds and covers_lengths(self.log.store.lengths, reply.lengths):
+            self._exclusion.confirm_exclusion(incarnation, other, revoked_incarnation)
+        if other in reply.down_nodes:
+            await self._exclude_peer(other_peer, self._exclusion.down_incarnations.get(other, 0))
+
+    async def hand_over_data(self) -> None:
+        """Before a stop: if one peer is down, let the other take all data, so that this node can return."""
+        if self.is_ready:
+            with suppress(UnavailableError, RequestError):
+                await call_hedged(
+                    self._peers,
+                    lambda peer: peer.post("/v1/handover", self.index, bool, HANDOVER_TIMEOUT_S),
+                    0,
+                )
+
+    async def take_over_data(self, index: int) -> None:
+        """Serve `hand_over_data` of the node `index`, without waiting for the next periodic pulls."""
+        self.acknowledge_request()
+        other_peer = self._get_other_peer(peer := self._nodes[index])
+        incarnation = self.crash_vector[self._nodes.index(other_peer)]
+        try:
+            await other_peer.post("/v1/pull", PullRequest(build_hashes=[]), PullReply, HANDOVER_TIMEOUT_S / 2)
+        except UnavailableError:
+            if not await self._exclude_peer(other_peer, incarnation):
+                await self.repair_from_peer(peer)
 
     async def repair_log(self) -> None:
         """Repair the damaged entries, and verify the database after the last change."""
@@ -233,6 +292,33 @@ class StorageNode:
                 await asyncio.sleep(SCRUB_STEP_INTERVAL_S * max(1, size / SCRUB_FILE_STEP_SIZE))
         await self.log.verify_rows(SCRUB_STEP_SIZE, SCRUB_STEP_INTERVAL_S)
         self._is_verifying = False
+
+    def _is_current(self, incarnation: int | None) -> bool:
+        return incarnation == self.crash_vector[self.index] > self._exclusion.revoked[self.index]
+
+    def _is_sufficient(self, reply: PullReply) -> bool:
+        return reply.excluded_node not in (None, self.index)
+
+    async def _exclude_peer(self, peer: Peer, incarnation: int) -> bool:
+        if peer in self._legacy_peers or not self._exclusion.revoke_incarnation(
+            self._nodes.index(peer), incarnation
+        ):
+            return False
+        await self.repair_from_peer(self._get_other_peer(peer))
+        return True
+
+    async def _find_sources(self) -> list[Peer]:
+        """Merge the crash vectors of, and return, both peers, or one that holds all saved data."""
+        pulls = [asyncio.create_task(self._pull_page(peer, None)) for peer in self._peers]
+        try:
+            for pull in asyncio.as_completed(pulls):
+                with suppress(UnavailableError):
+                    if self._is_sufficient(reply := await pull):
+                        return [self._nodes[reply.node]]
+            await asyncio.gather(*pulls)
+        finally:
+            cancel_futures(pulls)
+        return self._peers
 
     def _revoke_votes(self) -> None:
         self._incarnation = self._chosen_incarnation = None
@@ -259,7 +345,7 @@ class StorageNode:
     async def _require_own_address(self) -> None:
         """Raise if a replacement serves this node's address. The two would supersede each other for ever."""
         try:
-            reply = await self._own_address.post("/v1/pull", PullRequest(build_hashes=[]), PullReply)
+            reply = await self._nodes[self.index].post("/v1/pull", PullRequest(build_hashes=[]), PullReply)
         except UnavailableError:
             return
         if reply.is_ready:
@@ -303,17 +389,24 @@ class StorageNode:
     async def _pull_page(
         self, peer: Peer, cursors: Lengths | None, build_hashes: Sequence[int] = ()
     ) -> PullReply:
-        request, started_at = PullRequest(self.crash_vector, cursors, list(build_hashes)), time.monotonic()
+        request = PullRequest(self.crash_vector, cursors, list(build_hashes), self._exclusion.revoked)
+        index, started_at = self._nodes.index(peer), time.monotonic()
         try:
             reply = await peer.post("/v1/pull", request, PullReply, self._pull_timeouts_s[peer])
             self._outages.pop(peer, None)
+            self._exclusion.record_reply(index)
         except UnavailableError:
-            self._outages[peer] = self._outages.get(peer, (time.monotonic(),))[0], time.monotonic()
+            now = time.monotonic()
+            first, _ = self._outages[peer] = self._outages.get(peer, (now,))[0], now
+            self._exclusion.record_failure(index, request.crash_vector[index], now - started_at, now - first)
             raise
         finally:
-            # Catch-up needs this peer, however slow its disk is.
+            # Catch-up needs this peer, however slow its disk is. A pull without entries does not show that.
+            minimum_s = self._pull_timeouts_s[peer] if cursors is None else DEFAULT_TIMEOUT_S
             duration_s = time.monotonic() - started_at
-            self._pull_timeouts_s[peer] = min(max(DEFAULT_TIMEOUT_S, 2 * duration_s), TRANSFER_TIMEOUT_S)
+            self._pull_timeouts_s[peer] = min(max(minimum_s, 2 * duration_s), TRANSFER_TIMEOUT_S)
+        (self._legacy_peers.add if reply.revoked is None else self._legacy_peers.discard)(peer)
+        self._exclusion.merge_revocations(reply.revoked or (0, 0, 0))
         self._merge_crash_vector(reply.crash_vector)
         self._append_entries(reply.entries)
         return reply
@@ -333,12 +426,11 @@ class StorageNode:
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             if self.is_ready:
-                builds = []
                 with self._postpone_on_failure():
-                    builds = (await self._pull_entries(peer)).builds
+                    await self.repair_from_peer(peer)
                 with self._postpone_on_failure():
                     await self._builds.inventory.verify_changed_builds()
-                    await self._builds.fetch_missing_builds(builds, [peer, self._get_other_peer(peer)])
+                    await self._builds.fetch_missing_builds([], [peer, self._get_other_peer(peer)])
 
     async def _seal_periodically(self) -> None:
         while True:

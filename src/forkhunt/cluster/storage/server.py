@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import Metric
 
-from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.config import STORAGE_COUNT, Cluster
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.messages import ExchangeRequest, PullRequest
 from forkhunt.cluster.storage.node import StorageNode
@@ -37,7 +37,11 @@ async def serve_storage(cluster: Cluster, index: int, directory: Path, listener:
         node = StorageNode(index, directory, connect_storage(session, cluster))
         try:
             async with serve_routes(_create_routes(node), listener, tls, msgspec.msgpack, MAX_BODY_SIZE):
-                await node.maintain_data()
+                try:
+                    await node.maintain_data()
+                except asyncio.CancelledError:
+                    await node.hand_over_data()
+                    raise
         finally:
             node.close()
 
@@ -64,8 +68,14 @@ def _create_routes(node: StorageNode) -> list[Route]:
     async def serve_pull(call: Call) -> object:
         request = await call.read_body(PullRequest)
         if call.identity.role != "storage":
-            request.crash_vector = (0, 0, 0)
+            request.crash_vector = request.revoked = (0, 0, 0)
         return await node.serve_pull_with_builds(request)
+
+    async def take_over_data(call: Call) -> object:
+        if (index := await call.read_body(int)) not in set(range(STORAGE_COUNT)) - {node.index}:
+            raise RequestError(400, f"storage node {index} is no peer of storage node {node.index}")
+        await node.take_over_data(index)
+        return True
 
     async def read_entries(call: Call) -> object:
         return node.read_entries(await call.read_body(list[Position]))
@@ -121,6 +131,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
     return [
         Route("POST", "/v1/exchange", ["coordinator"], exchange_entries),
         Route("POST", "/v1/pull", ["storage", "coordinator", "admin"], serve_pull),
+        Route("POST", "/v1/handover", ["storage"], take_over_data),
         Route("POST", "/v1/entries", ["coordinator", "storage"], read_entries),
         Route("GET", build_path, ["coordinator", "storage", "admin"], read_build),
         Route("PUT", build_path, ["coordinator"], write_build, MAX_BUILD_SIZE),

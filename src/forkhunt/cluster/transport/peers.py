@@ -5,6 +5,7 @@ import random
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from types import ModuleType
 from typing import Any, Final, TypeVar
 
@@ -35,12 +36,20 @@ class Peer:
     """A server whose certificate must name `server_name`. `codec` is msgspec.json or msgspec.msgpack."""
 
     def __init__(
-        self, session: aiohttp.ClientSession, address: Endpoint, server_name: str, codec: ModuleType
+        self,
+        session: aiohttp.ClientSession,
+        address: Endpoint | Callable[[], Endpoint],
+        server_name: str,
+        codec: ModuleType,
     ):
         self._session = session
-        self._address = address
+        self._get_address = address if callable(address) else lambda: address
         self._server_name = server_name
         self._codec = codec
+
+    @property
+    def _address(self) -> Endpoint:
+        return self._get_address()
 
     @asynccontextmanager
     async def open_request(
@@ -123,14 +132,17 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 def connect_storage(session: aiohttp.ClientSession, cluster: Cluster) -> list[Peer]:
     """Return the storage nodes, by index."""
     return [
-        Peer(session, address, f"storage-{index}", msgspec.msgpack)
-        for index, address in enumerate(cluster.storage)
+        Peer(session, partial(cluster.get_address, "storage", index), f"storage-{index}", msgspec.msgpack)
+        for index in range(len(cluster.storage))
     ]
 
 
 def connect_coordinators(session: aiohttp.ClientSession, cluster: Cluster) -> list[Peer]:
     """Return the coordinators, by index."""
-    return [Peer(session, address, "coordinator", msgspec.json) for address in cluster.coordinators]
+    return [
+        Peer(session, partial(cluster.get_address, "coordinator", index), "coordinator", msgspec.json)
+        for index in range(len(cluster.coordinators))
+    ]
 
 
 async def call_with_retries(call: Callable[[], Awaitable[T]], max_delay_s: float) -> T:
