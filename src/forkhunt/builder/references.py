@@ -40,7 +40,8 @@ def check_against_references(
 def _select_settings(build: Build, campaign: Campaign, campaign_path: Path) -> BuildSettings:
     """Return the settings of the file `build` in `campaign`, or else those of the builds of its runtime."""
     entries = campaign.builds.values()
-    own_entries = [entry for entry in entries if (campaign_path.parent / entry.path).samefile(build.path)]
+    directory = campaign_path.parent
+    own_entries = [entry for entry in entries if entry.path and (directory / entry.path).samefile(build.path)]
     descriptions = [entry.daemon for entry in own_entries[:1] or entries if entry.runtime == build.runtime]
     if any(description != descriptions[0] for description in descriptions):
         raise InputError(

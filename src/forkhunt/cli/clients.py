@@ -10,6 +10,7 @@ from forkhunt.cli.output import JsonOption, print_progress, print_result
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.loading import load_build, validate_build_size
 from forkhunt.model.build import RuntimeName
+from forkhunt.model.build_source import BuildSource, validate_source
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import format_scenario
 
@@ -77,8 +78,16 @@ def run_build(
 
 @app.command("pack")
 def run_pack(
-    executable: Annotated[Path, typer.Argument(exists=True, dir_okay=False, help="A Linux executable.")],
     output: Annotated[Path, typer.Option("--output", metavar="BUILD", help="Receives the native build.")],
+    executable: Annotated[
+        Path | None, typer.Argument(help="A Linux executable. With --image, its path there.")
+    ] = None,
+    image: Annotated[
+        str | None,
+        typer.Option(
+            "--image", metavar="IMAGE", help="Take all files from this container image or tar archive."
+        ),
+    ] = None,
     libraries: Annotated[
         list[Path] | None,
         typer.Option("--library", exists=True, dir_okay=False, help="A library to add. Repeatable."),
@@ -92,16 +101,36 @@ def run_pack(
     as_json: JsonOption = False,
 ) -> None:
     """Pack an executable with its loader, libraries and data files into one build."""
+    if image is not None:
+        content = _pack_image(image, executable, libraries or [], data or [])
+    elif executable is None or not executable.is_file():
+        raise InputError(f"expected the path of an executable, or --image; got {executable or 'neither'}")
+    else:
+        content = _pack_files(executable, libraries or [], data or [])
+    write_atomically(output, content)
+    build = load_build(output)
+    print_result(build._asdict(), f"{build.digest[:16]}  {build.path}", as_json)
+
+
+def _pack_image(image: str, executable: Path | None, libraries: list[Path], data: list[str]) -> bytes:
+    from forkhunt.files.images.sources import fetch_build
+
+    if libraries or any("=" in item for item in data):
+        raise InputError("with --image, name each further file by its path there: --data PATH")
+    source = BuildSource(image=image, entrypoint=str(executable) if executable else None, include=tuple(data))
+    validate_source(source, ())
+    return fetch_build(source, Path(), print_progress).read_bytes()
+
+
+def _pack_files(executable: Path, libraries: list[Path], data: list[str]) -> bytes:
     from forkhunt.files.native.archive import pack_executable
 
     validate_build_size(executable)
-    pairs = [item.partition("=") for item in data or ()]
+    pairs = [item.partition("=") for item in data]
     if not all(source for source, _, _ in pairs):
         raise InputError("the source of --data is empty; write . for the current directory")
     locations = [(Path(source), path or str(Path(source).absolute())) for source, _, path in pairs]
-    write_atomically(output, pack_executable(executable, libraries or (), locations, print_progress))
-    build = load_build(output)
-    print_result(build._asdict(), f"{build.digest[:16]}  {build.path}", as_json)
+    return pack_executable(executable, libraries, locations, print_progress)
 
 
 @app.command("check")

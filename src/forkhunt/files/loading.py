@@ -1,5 +1,6 @@
 """Loading of campaign, scenario and build files."""
 
+import sys
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Final
@@ -13,7 +14,7 @@ from forkhunt.files.edit_validation import validate_edits
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.abi import PAYLOAD_CAPACITY
 from forkhunt.model.build import RUNTIMES_BY_MAGIC_NUMBER, Build, RuntimeName, compute_file_digest
-from forkhunt.model.campaign import MAX_BUILD_SIZE, Campaign, convert_campaign
+from forkhunt.model.campaign import MAX_BUILD_SIZE, BuildFile, Campaign, convert_campaign
 from forkhunt.model.description import validate_variables
 from forkhunt.model.documents import FieldError, match_case
 from forkhunt.model.errors import InputError
@@ -30,6 +31,7 @@ from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.scenario_validation import validate_clients
 from forkhunt.model.segment import StartPayload
 from forkhunt.model.settings import BuildSettings
+from forkhunt.model.text import escape_text
 
 MAX_CAMPAIGN_SIZE: Final = 1 << 20
 MAX_SCENARIO_SIZE: Final = 1 << 24
@@ -48,7 +50,7 @@ def load_campaign(
         builds = {}
         for name, build_file in campaign.builds.items():
             try:
-                build = load_build(path.parent / build_file.path, build_file.runtime)
+                build = _load_source(build_file, path.parent)
                 sources = tuple(sorted({old for old, new in campaign.search.upgrades if new == name != old}))
                 settings = BuildSettings(
                     campaign.execution,
@@ -60,12 +62,26 @@ def load_campaign(
                 )
                 builds[name] = apply_settings(build, settings)
             except InputError as error:
-                raise FieldError(("builds", name, "path"), str(error)) from None
+                key = "image" if build_file.image else "url" if build_file.url else "path"
+                raise FieldError(("builds", name, key), str(error)) from None
         if needs_distinct_builds:
             _validate_distinct_digests(builds)
         if validates_protocol or any(build.daemon for build in campaign.builds.values()):
             _validate_templates(campaign, _load_named_protocol(campaign.protocol))
         return campaign, builds
+
+
+def _load_source(source: BuildFile, directory: Path) -> Build:
+    if source.path is None:
+        # Importing the readers of archives and ELF files takes 0.2 s.
+        from forkhunt.files.images.sources import fetch_build
+
+        path = fetch_build(source, directory, lambda text: print(escape_text(text), file=sys.stderr))
+        return load_build(path, source.runtime)
+    build = load_build(directory / source.path, source.runtime)
+    if source.sha256 not in (None, build.digest):
+        raise InputError(f"build {build.path} has the SHA-256 {build.digest}, expected {source.sha256}")
+    return build
 
 
 def load_scenario(

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Final
 from msgspec import Meta, structs
 
 from forkhunt.model.build import RuntimeName
+from forkhunt.model.build_source import BuildSource, validate_source
 from forkhunt.model.description import Description, validate_description
 from forkhunt.model.documents import FieldError, KeyPath, convert_value, fold_case, validate_version
 from forkhunt.model.errors import InputError
@@ -35,13 +36,12 @@ CoreHours = Annotated[float, Meta(gt=0, le=MAX_CORE_HOURS)]
 Minimum = Annotated[int, Meta(ge=1, le=MAX_SEED)]
 
 
-class BuildFile(Record):
+class BuildFile(BuildSource):
     """`path` is relative to the campaign file. `daemon` includes the campaign's `[daemon]` table.
 
     `client` is equal for the builds of one client in all campaigns, and `release` orders them.
     """
 
-    path: Annotated[str, Meta(min_length=1, pattern=r"^[^\x00]*$")]
     runtime: RuntimeName = "wasm"
     daemon: Description | None = None
     release_of: str | None = None
@@ -172,6 +172,7 @@ def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) 
         )
         raise FieldError((*path, "release"), message)
     build: BuildFile = convert_value(table, BuildFile, path)
+    build = structs.replace(build, sha256=validate_source(build, path))
     if build.client is not None:
         validate_client_name(build.client.lower(), (*path, "client"))
         build = structs.replace(build, client=build.client.lower())

@@ -11,6 +11,8 @@ from typing import Final
 
 from forkhunt.files.native.elf import ELF_MAGIC, is_loadable, parse_elf
 from forkhunt.files.native.library_search import (
+    HOST_ROOT,
+    SystemRoot,
     are_in_default_directories,
     expand_build_directories,
     find_library,
@@ -32,18 +34,22 @@ def pack_executable(
     extra_libraries: Sequence[Path] = (),
     data: Sequence[tuple[Path, str]] = (),
     report_progress: Callable[[str], None] = lambda message: None,
+    system_root: SystemRoot = HOST_ROOT,
 ) -> bytes:
     """Return a self-contained build of `executable`, without running it. Equal files give equal bytes.
 
     `extra_libraries` are those that it opens with dlopen, or that the loader does not find. `data`
     has files or directories, each with its absolute path in the client's file system.
+    The loader and the libraries are those of `system_root`.
     """
     content = _read_file(executable)
     main_elf = parse_elf(content, str(executable))
     interpreter = main_elf.interpreter
     if interpreter is None and not data and not extra_libraries:
         return content
-    sources = {EXECUTABLE_PATH: executable} | ({interpreter: Path(interpreter)} if interpreter else {})
+    sources = {EXECUTABLE_PATH: executable}
+    if interpreter:
+        sources[interpreter] = _locate_interpreter(interpreter, system_root)
     sources |= {f"{LIBRARY_DIRECTORY}/{library.name}": library for library in extra_libraries}
     overrides: dict[str, Path] = {}
     for library in extra_libraries:
@@ -66,7 +72,7 @@ def pack_executable(
     interpreter_names = {Path(interpreter or "").name}
     # By path: the first given file that needs it. The executable is the first of those.
     roots: dict[str, str] = {}
-    main_rpaths = list_rpaths(main_elf, executable, ())
+    main_rpaths = list_rpaths(main_elf, executable, (), system_root)
     main_build_rpaths = expand_build_directories(
         [] if main_elf.runpaths else main_elf.rpaths, EXECUTABLE_PATH
     )
@@ -85,12 +91,13 @@ def pack_executable(
             if path not in programs and not is_loadable(content):
                 continue
             elf = parse_elf(content, str(source))
-            if elf.interpreter and elf.interpreter not in sources and Path(elf.interpreter).is_file():
-                sources[elf.interpreter] = Path(elf.interpreter)
+            loader = _locate_interpreter(elf.interpreter, system_root) if elf.interpreter else None
+            if elf.interpreter and elf.interpreter not in sources and loader and loader.is_file():
+                sources[elf.interpreter] = loader
                 interpreter_names.add(Path(elf.interpreter).name)
             if elf.interpreter and path == root:
                 program, inherited_rpaths, build_rpaths = path, [], []
-            rpaths = list_rpaths(elf, source, inherited_rpaths)
+            rpaths = list_rpaths(elf, source, inherited_rpaths, system_root)
             build_rpaths = [
                 *expand_build_directories([] if elf.runpaths else elf.rpaths, path),
                 *build_rpaths,
@@ -119,7 +126,7 @@ def pack_executable(
                 if is_loaded or data_path or name in interpreter_names:
                     continue
                 try:
-                    library = overrides.get(name) or find_library(name, elf, source, rpaths)
+                    library = overrides.get(name) or find_library(name, elf, source, rpaths, system_root)
                 except InputError:
                     # A data directory can have plug-ins that the client never loads, and libraries that it
                     # loads by their paths, or through its own LD_LIBRARY_PATH.
@@ -153,6 +160,12 @@ def pack_executable(
         for path, source in sources.items():
             archive.writestr(zipfile.ZipInfo(path.lstrip("/")), _read_file(source), zipfile.ZIP_DEFLATED)
     return output.getvalue()
+
+
+def _locate_interpreter(interpreter: str, system_root: SystemRoot) -> Path:
+    if not system_root.contains_path(path := Path(system_root.locate_path(interpreter))):
+        raise InputError(f"the loader {interpreter} is outside the image")
+    return path
 
 
 def _list_data_files(source: Path, destination: str) -> Iterator[tuple[str, Path]]:

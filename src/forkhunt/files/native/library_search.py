@@ -5,7 +5,7 @@ import posixpath
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from forkhunt.files.native.elf import Elf, is_loadable
 from forkhunt.model.errors import InputError
@@ -22,6 +22,28 @@ _DEFAULT_DIRECTORIES: Final = (
 # Clients see a processor of this level, whatever the host has.
 _CLIENT_LEVEL: Final = "x86-64-v2"
 _HIGHER_LEVELS: Final = ("x86-64-v3", "x86-64-v4")
+
+
+class SystemRoot(NamedTuple):
+    """The root directory of the system whose libraries an executable gets, and its LD_LIBRARY_PATH.
+
+    With None, that is this process's variable.
+    """
+
+    path: Path = Path("/")
+    library_path: str | None = None
+
+    def locate_path(self, path: str) -> str:
+        """Return where the system's `path` is on the host. `$ORIGIN` already leads there."""
+        is_located = self.path == Path("/") or path.startswith(("$ORIGIN", "${ORIGIN}"))
+        return path if is_located else str(self.path / path.lstrip("/"))
+
+    def contains_path(self, path: Path) -> bool:
+        """Test whether the host's `path` is a part of the system."""
+        return path.resolve().is_relative_to(self.path.resolve())
+
+
+HOST_ROOT: Final = SystemRoot()
 
 
 def is_library(path: Path) -> bool:
@@ -50,20 +72,23 @@ def expand_build_directories(directories: Sequence[str], path: str) -> list[str]
     return [posixpath.normpath("/" + directory.lstrip("/")) for directory in expanded]
 
 
-def list_rpaths(elf: Elf, source: Path, inherited_rpaths: Sequence[str]) -> list[str]:
+def list_rpaths(elf: Elf, source: Path, inherited_rpaths: Sequence[str], root: SystemRoot) -> list[str]:
     """Return the DT_RPATH directories that the dependencies of `source` inherit."""
-    return [*_expand_origin([] if elf.runpaths else elf.rpaths, elf, source), *inherited_rpaths]
+    return [*_expand_origin([] if elf.runpaths else elf.rpaths, elf, source, root), *inherited_rpaths]
 
 
-def find_library(name: str, elf: Elf, source: Path, rpaths: Sequence[str]) -> Path:
+def find_library(name: str, elf: Elf, source: Path, rpaths: Sequence[str], root: SystemRoot) -> Path:
     """Return the file that the loader opens for the DT_NEEDED entry `name` of `source`."""
-    library_path = os.environ.get("LD_LIBRARY_PATH")
+    library_path = os.environ.get("LD_LIBRARY_PATH") if root.library_path is None else root.library_path
     directories = [
         *(() if elf.runpaths else rpaths),
-        *(re.split("[:;]", library_path) if library_path else ()),
-        *_expand_origin(elf.runpaths, elf, source),
-        *_read_loader_config(LOADER_CONFIG_PATH),
-        *_DEFAULT_DIRECTORIES,
+        *map(root.locate_path, re.split("[:;]", library_path) if library_path else ()),
+        *_expand_origin(elf.runpaths, elf, source, root),
+        *map(
+            root.locate_path,
+            _read_loader_config(Path(root.locate_path(str(LOADER_CONFIG_PATH))), root, set()),
+        ),
+        *map(root.locate_path, _DEFAULT_DIRECTORIES),
     ]
     for directory in directories:
         if re.search(r"\$\{?(LIB|PLATFORM|ORIGIN)\b", directory):
@@ -71,7 +96,9 @@ def find_library(name: str, elf: Elf, source: Path, rpaths: Sequence[str]) -> Pa
                 f"{source} needs {name}, and only the loader can expand the search path {directory}; "
                 "pass that library with --library"
             )
-        if library := next(filter(is_library, map(Path, list_variant_paths(directory, name))), None):
+        # A name or a run path with ".." must not lead from an image to the host's files.
+        paths = (Path(path) for path in list_variant_paths(directory, name))
+        if library := next(filter(is_library, filter(root.contains_path, paths)), None):
             return library
         variants = (Path(directory, "glibc-hwcaps", level, name) for level in _HIGHER_LEVELS)
         if variant := next(filter(is_library, variants), None):
@@ -82,23 +109,27 @@ def find_library(name: str, elf: Elf, source: Path, rpaths: Sequence[str]) -> Pa
     raise InputError(f"{source} needs {name}, which is in none of {', '.join(dict.fromkeys(directories))}")
 
 
-def _expand_origin(directories: Sequence[str], elf: Elf, source: Path) -> list[str]:
+def _expand_origin(directories: Sequence[str], elf: Elf, source: Path, root: SystemRoot) -> list[str]:
     # The loader resolves a symbolic link to an executable, but not one to a library.
     origin = str((source.resolve() if elf.interpreter else source.absolute()).parent)
-    return _substitute_origin(directories, origin)
+    return _substitute_origin(list(map(root.locate_path, directories)), origin)
 
 
 def _substitute_origin(directories: Sequence[str], origin: str) -> list[str]:
     return [path.replace("${ORIGIN}", origin).replace("$ORIGIN", origin) for path in directories]
 
 
-def _read_loader_config(pattern: Path) -> Iterator[str]:
+def _read_loader_config(pattern: Path, root: SystemRoot, seen: set[Path]) -> Iterator[str]:
     """Yield the directories in the files that match `pattern`, which have the format of ld.so.conf."""
     for path in sorted(pattern.parent.glob(pattern.name)):
-        for line in path.read_text().splitlines():
+        if path.resolve() in seen or not (root.contains_path(path) and path.is_file()):
+            continue
+        seen.add(path.resolve())
+        for line in path.read_text(errors="replace").splitlines():
             match line.partition("#")[0].split():
                 case ["include", *patterns]:
                     for included in patterns:
-                        yield from _read_loader_config(path.parent / included)
+                        located = root.locate_path(included) if included.startswith("/") else included
+                        yield from _read_loader_config(path.parent / located, root, seen)
                 case [directory]:
                     yield directory
