@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
-from fleet_results import EVENTS_PER_SECOND, RERUN_SECONDS_PER_HIT, simulate_task
+from fleet_results import simulate_task
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.config import Cluster
@@ -78,18 +78,13 @@ class SimulatedAgent(Agent):
 
     async def _fetch_inputs(self, assignment: tasks.Assignment) -> tuple[tasks.Outcome, float]:
         """Download what a real task does. Return its outcome, and the seconds of each part."""
-        task = unit = assignment.task
+        task = assignment.task
         for build_set in filter(None, [assignment.build_set, assignment.origin]):
             await self._builds.fetch_builds(build_set)
         payloads = await self._link.fetch_payloads(task)
         outcome, seconds = simulate_task(assignment, payloads)
-        if isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
-            omitted = msgspec.msgpack.decode(payloads[0], type=tasks.OmittedHits)
-            unit = omitted.unit
-            seconds = unit.part_count * unit.event_budget / EVENTS_PER_SECOND
-            seconds += omitted.hit_count * RERUN_SECONDS_PER_HIT
-        if isinstance(unit, tasks.ExploreTask):
-            await self._link.fetch_feed(unit.corpus, task)
+        if isinstance(task, tasks.ExploreTask):
+            await self._link.fetch_feed(task.corpus, task)
         if not isinstance(task, tasks.ConfirmTask | tasks.AuditTask):
             await self._link.fetch_feed(assignment.known, task)
         return outcome, seconds

@@ -3,6 +3,7 @@
 import hashlib
 import random
 from collections import Counter
+from collections.abc import Iterable
 from functools import lru_cache
 
 import msgspec
@@ -78,15 +79,19 @@ def create_statistics(scenario_count: int) -> work.Statistics:
     )
 
 
-def create_hit_batches(hit_count: int) -> tuple[tasks.HitBatch, ...]:
-    """No simulated executor reads them, so they are random bytes of the compressed size."""
-    starts = range(0, hit_count, tasks.MAX_BATCH_LENGTH)
-    counts = (min(tasks.MAX_BATCH_LENGTH, hit_count - start) for start in starts)
-    return tuple(tasks.HitBatch(random.randbytes(n * HIT_SIZE // COMPRESSION_RATIO), n) for n in counts)
+def create_hit_batches(
+    duplicates: Iterable[work.DuplicateHits], limits: tasks.ResultLimits
+) -> tuple[tasks.HitBatch, ...]:
+    """Return new scenarios for the hits of `duplicates` that `limits` do not omit."""
+    full_classes, classes = set(limits.full_classes), {}
+    for item in () if limits.omits_hits else duplicates:
+        if (hit_class := tasks.hash_hit_class(item.signature, item.hit_class)) not in full_classes:
+            classes |= {create_scenario(HIT_SIZE): hit_class for _ in range(item.hit_count)}
+    return tasks.create_hit_batches(classes, create_cause(0).signature, classes)
 
 
 @lru_cache(maxsize=64)
-def _create_duplicates(variant: int, hit_count: int) -> tuple[work.DuplicateHits, ...]:
+def create_duplicates(variant: int, hit_count: int) -> tuple[work.DuplicateHits, ...]:
     """A few classes have most of the hits."""
     generator, signature = random.Random(variant), create_cause(0).signature
     counts = Counter(min(MAX_HIT_CLASS, int(generator.paretovariate(1))) for _ in range(hit_count))
@@ -111,21 +116,19 @@ def simulate_unit(
         for _ in range(int(entry_count * task.part_count + random.random()))
     )
     hit_count = int(HITS_PER_SECOND * seconds * task.part_count) * has_bug
-    omitted_count = hit_count if limits.omits_hits else 0
+    duplicates = create_duplicates(random.randrange(16), hit_count)
+    batches = create_hit_batches(duplicates, limits)
     result = work.ExploreResult(
         create_statistics(scenario_count * task.part_count),
         corpus,
-        duplicates=_create_duplicates(random.randrange(16), hit_count),
+        duplicates=duplicates,
         audit_samples=(work.AuditSample(create_scenario(HIT_SIZE), "", b""),) if limits.has_audit else (),
     )
     outcome = tasks.Explored(
         result,
         stage_cpu_seconds=dict.fromkeys(STAGES, seconds * task.part_count / (len(STAGES) + 1)),
-        hit_batches=create_hit_batches(hit_count - omitted_count),
-        omitted_digests={
-            part: random.randbytes(8) for part in range(task.part_count if omitted_count else 0)
-        },
-        omitted_count=omitted_count,
+        hit_batches=batches,
+        omitted_count=hit_count - sum(len(batch.hit_classes) for batch in batches),
     )
     return outcome, seconds
 
@@ -148,8 +151,7 @@ def simulate_task(assignment: tasks.Assignment, payloads: list[bytes]) -> tuple[
             result = work.VerifyResult(FixResult("fixed"), work.ExploreResult(create_statistics(100)))
             return tasks.Rechecked(result), RECHECK_SECONDS
         case tasks.RerunTask():
-            hit_count = max(1, sum(map(len, payloads)) * COMPRESSION_RATIO // HIT_SIZE)
-            return tasks.Explored(
-                work.ExploreResult(create_statistics(hit_count))
-            ), RERUN_SECONDS_PER_HIT * hit_count
+            hit_count = len(tasks.select_scenarios(task, payloads))
+            result = work.ExploreResult(create_statistics(hit_count))
+            return tasks.Explored(result), RERUN_SECONDS_PER_HIT * hit_count / task.part_count
     return tasks.Audited(None), RERUN_SECONDS_PER_HIT

@@ -60,10 +60,10 @@ class History(MemoryCluster):
             outcome, seconds = self.run_task(assignment)
             if isinstance(assignment.task, tasks.ExploreTask) and candidates:
                 result = replace(outcome.result, candidates=tuple(candidates), duplicates=())
-                outcome, candidates = (
-                    tasks.Explored(result, hit_batches=results.create_hit_batches(hit_count)),
-                    [],
+                batches = results.create_hit_batches(
+                    results.create_duplicates(0, hit_count), assignment.limits
                 )
+                outcome, candidates = tasks.Explored(result, hit_batches=batches), []
             self.submit_outcome("machine/0", assignment.task, outcome, seconds)
 
     def get_builds(self, campaign: str):
@@ -101,8 +101,11 @@ class History(MemoryCluster):
             statistics = results.create_statistics(results.SCENARIOS_PER_SECOND * seconds)
             completion = records.TaskCompleted(builds.id, unit.id, "machine/0", seconds, statistics)
             self.save_record(records.UnitIssued(unit, elapsed_s, 0, (0, executor_count), True))
-            self.save_record(records.HitsOmitted(tasks.OmittedHits(unit, {0: bytes(8)}, hit_count)))
-            self.save_record(replace(completion, hits={finding: hit_count}, work_seconds=seconds))
+            self.save_record(
+                replace(
+                    completion, hits={finding: hit_count}, unkept_hit_count=hit_count, work_seconds=seconds
+                )
+            )
 
     def add_hours(self, campaign_id: str, arguments: argparse.Namespace) -> None:
         campaign, executor_count = self.state.campaigns[campaign_id], arguments.agents * arguments.executors
@@ -157,7 +160,7 @@ def add_store_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--findings", type=int, default=50, help="of each blocked release")
     parser.add_argument("--build-sets", type=int, default=0, help="settled releases before the campaign")
     parser.add_argument("--hours", type=float, default=0, help="the age of the campaign")
-    parser.add_argument("--kept-hits", type=int, default=tuning.MAX_KEPT_HITS, help="of an aged campaign")
+    parser.add_argument("--kept-hits", type=int, default=100_000, help="of an aged campaign")
     parser.add_argument("--recent-units", type=int, default=2000)
     parser.add_argument("--units-per-hour", type=int, default=100, help="0 leaves the earlier parts out")
 

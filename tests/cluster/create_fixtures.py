@@ -81,7 +81,7 @@ def write_every_record_type(cluster: ThreadCluster) -> None:
         coverage=fake_engine.COVERAGE,
         audit_samples=(work.AuditSample(b"scenario", "digest", b"steps"),),
     )
-    explored = tasks.Explored(result, omitted_digests={0: tasks.hash_hits([b"omitted"])}, omitted_count=1)
+    explored = tasks.Explored(result, omitted_count=1)
     worker.submit_outcome(worker.take_task(tasks.ExploreTask), explored)
     worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "c")
     worker.submit_outcome(worker.take_task(tasks.ConfirmTask), tasks.Confirmed((work.Confirmation(50, 0),)))

@@ -22,11 +22,9 @@ from forkhunt.model.work import Analysis, Confirmation, ExploreResult
 STEP_COUNT = 300
 
 
-def list_other_builds(activity: ActivityIndex, builds: BuildState) -> list[BuildState]:
-    """Replaces `ActivityIndex.find_open_origins` with a full scan."""
-    protocol = builds.build_set.protocol
-    all_builds = activity._state.builds.values()
-    return [item for item in all_builds if item is not builds and item.build_set.protocol == protocol]
+def list_all_segments(activity: ActivityIndex, builds: BuildState) -> list[str]:
+    """Replaces `ActivityIndex.list_segments_to_visit` with a full scan."""
+    return list(activity._state.regression_sets[builds.build_set.protocol].segments)
 
 
 class RandomHistory:
@@ -97,14 +95,8 @@ class RandomHistory:
                     * (generator.random() < rate),
                     reports=(report,) * (generator.random() < rate),
                 )
-                omits_hits = isinstance(task, tasks.ExploreTask) and is_unusual
-                return tasks.Explored(
-                    result,
-                    hit_batches=tasks.create_hit_batches(hits),
-                    omitted_digests={task.first_part: b"digest"} if omits_hits else {},
-                    omitted_count=int(omits_hits),
-                    split_scenarios=(scenario,) if getattr(task, "needs_split", False) else (),
-                )
+                batches = tasks.create_hit_batches(hits, bug if is_unusual else "")
+                return tasks.Explored(result, hit_batches=batches)
             case tasks.AnalyzeTask() if is_unusual:
                 return tasks.Analyzed(Analysis())
             case tasks.ConfirmTask() if is_unusual:
@@ -132,13 +124,13 @@ def assert_equal_to_full_scan(cluster: MemoryCluster, monkeypatch: pytest.Monkey
         evidence = state.get_activity().get_evidence(builds)
         for table in (
             evidence.origins,
-            evidence.omitting_origins,
+            evidence.adding,
             evidence.reporting,
             state.get_activity().busy,
         ):
             table[builds.id] = builds
     with monkeypatch.context() as context:
-        context.setattr(ActivityIndex, "find_open_origins", list_other_builds)
+        context.setattr(ActivityIndex, "list_segments_to_visit", list_all_segments)
         assert actual == [copy.get_status(campaign) for campaign in state.campaigns]
         for builds in reruns.select_builds_with_checks(state, state.builds):
             assert builds.id in activity.backlog or builds.id in activity.busy
@@ -163,8 +155,10 @@ def test_statuses_equal_those_of_a_full_scan_and_every_campaign_settles(seed, mo
     cluster.run_until_idle(history.pass_task)
     assert_equal_to_full_scan(cluster, monkeypatch)
     assert [key for key in cluster.state.campaigns if not cluster.get_status(key).is_settled] == []
-    kinds = {series.kind for builds in cluster.state.builds.values() for series in builds.series.values()}
-    assert len(kinds.intersection(get_args(tasks.BatchKind))) >= 4
+    kinds = {
+        item.kind for value in cluster.state.regression_sets.values() for item in value.segments.values()
+    }
+    assert len(kinds.intersection(get_args(tasks.BatchKind))) >= 3
 
 
 def test_duplicate_of_an_earlier_release_does_not_hide_an_owed_rerun():

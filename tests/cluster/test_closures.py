@@ -275,7 +275,7 @@ def test_clean_waits_for_the_minimization_of_a_report_of_other_builds(cluster, w
     for task in worker.poll_tasks(2):
         if isinstance(task, tasks.RerunTask):
             worker.complete_check(task)
-    [reason] = cluster.admin.get_verdict(fixed).reasons
+    [reason] = cluster.admin.revive_campaign(fixed).verdict.reasons  # It no longer waits for the campaign.
     assert reason.message == "reports of other builds that await minimization: 1"
 
 

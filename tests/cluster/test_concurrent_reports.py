@@ -10,6 +10,7 @@ from msgspec import structs
 from forkhunt.cluster import api, records
 from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
 from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.regression_set import count_required_scenarios
 from forkhunt.model.campaign import GateOptions
 
 OLD_LOGS = [Path(__file__).parent / "fixtures" / f"waiver-{commit}" for commit in ("bd9548c", "b9eb912")]
@@ -48,7 +49,7 @@ def test_old_waiver_covers_neither_the_second_record_nor_the_untested_occurrence
 def test_old_lag_is_kept_for_reruns_once_a_campaign_blocks_on_it(directory):
     state = replay_entries(read_entries(directory))
     [campaign], [builds] = state.campaigns.values(), state.builds.values()
-    kept_count = builds.count_hits("report")
+    kept_count = count_required_scenarios(state, builds, "report")
     spec = structs.replace(campaign.spec, gate=GateOptions(blocking_reports=("lag",)))
     apply_record(state, (0, 0), records.CampaignStarted("strict", builds.id, spec, "admin", 0))
-    assert builds.count_hits("report") == kept_count + 1
+    assert count_required_scenarios(state, builds, "report") == kept_count + 1

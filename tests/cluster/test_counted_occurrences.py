@@ -5,9 +5,9 @@ from unittest.mock import Mock
 import fake_engine
 import pytest
 from cluster_harness import get_codes
-from fake_engine import VERSION_VARIABLE, Behavior, create_cause, create_reproduction
+from fake_engine import Behavior, create_cause, create_reproduction
 from msgspec import structs
-from test_omitted_hits import list_records
+from test_regression_set import list_records
 from test_waiver_properties import GATE, Driver, create_report, list_rerun_scenarios
 
 from forkhunt.cluster import records, tasks
@@ -24,7 +24,6 @@ SCENARIO_COUNT = 300
 
 def run_frequent_report(cluster, monkeypatch, kind, part_count=1):
     """Run a campaign in which every scenario gives a report, and return its last scenario."""
-    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 1)
     monkeypatch.setattr(tuning, "MAX_UNMINIMIZED_REPORTS", 1)
     monkeypatch.setattr(tuning, "EXECUTORS_PER_BASE_BUDGET", 2 // part_count)
     cluster.start_worker("worker-0", 2)
@@ -43,23 +42,19 @@ def complete_campaign(cluster, behavior, **options):
 
 @pytest.mark.parametrize("part_count", [1, 2])
 @pytest.mark.parametrize("kind", ["client_failure", "lag"])
-def test_bug_that_only_an_omitted_occurrence_shows_blocks_later_builds(
-    cluster, monkeypatch, kind, part_count
-):
+def test_bug_that_only_a_counted_occurrence_shows_blocks_later_builds(cluster, monkeypatch, kind, part_count):
     last = run_frequent_report(cluster, monkeypatch, kind, part_count)
     assert get_codes(complete_campaign(cluster, Behavior(traps=(last,)), gate=GATE)) == {"report"}
     assert complete_campaign(cluster, Behavior(), gate=GATE).verdict == "clean"
-    assert sum(record.hit_count for record in list_records(cluster, records.HitsKept)) < SCENARIO_COUNT / 2
 
 
-def test_occurrences_that_cannot_be_regenerated_forbid_clean(cluster, monkeypatch):
-    run_frequent_report(cluster, monkeypatch, "client_failure")
-    monkeypatch.setattr(tuning, "MAX_FAILED_REGENERATIONS", 1)
-    monkeypatch.setattr(tuning, "MAX_ATTEMPTS", 1)
-    monkeypatch.setenv(VERSION_VARIABLE, "1")
-    cluster.stop_nodes("worker-0")
-    cluster.start_worker("worker-0")
-    assert get_codes(complete_campaign(cluster, Behavior())) == {"omitted_hits"}
+@pytest.mark.parametrize("kind", ["client_failure", "lag"])
+def test_kept_occurrences_of_a_frequent_report_are_bounded(cluster, monkeypatch, kind):
+    monkeypatch.setattr(tuning, "MAX_HITS_PER_CLASS", 40)
+    run_frequent_report(cluster, monkeypatch, kind)
+    assert (
+        40 <= sum(record.hit_count for record in list_records(cluster, records.HitsKept)) < SCENARIO_COUNT / 2
+    )
 
 
 def test_counted_lags_are_rerun_only_once_a_campaign_blocks_on_them(cluster, worker, monkeypatch):
@@ -99,18 +94,9 @@ def test_all_occurrences_from_the_search_around_a_report_are_rerun(cluster, work
     assert scenarios == {b"1-0", b"1-1", b"2-0"}
 
 
-def test_regenerated_hits_are_not_rerun_as_submitted_scenarios():
+def test_hits_are_not_rerun_as_submitted_scenarios():
     """Only a submitted scenario counts a failure that needs a Byzantine quorum."""
-    task = tasks.RerunTask(
-        id="",
-        build_set="",
-        origin="",
-        batch_kind="unit",
-        series="",
-        chunk=0,
-        start=0,
-        batches=(),
-    )
+    task = tasks.RerunTask(id="", build_set="", origin="", batch_kind="hits", batches=())
     engine = Mock()
     _call_engine(engine, Job(task, "nerova", {}, []), (), ())
     assert not engine.rerun.call_args.args[0].has_shadows

@@ -6,8 +6,8 @@ import sys
 import pytest
 from cluster_harness import ScriptedWorker, get_codes, wait_until
 from fake_engine import FACTORY, Behavior
-from msgspec import json, structs
-from test_reruns import FIXED, PASSED, get_statuses, run_campaign
+from msgspec import json
+from test_reruns import FIXED, PASSED, collect_reruns, get_statuses, run_campaign
 
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import tuning
@@ -33,7 +33,7 @@ def test_scenarios_beside_one_that_ends_the_executor_still_block(cluster, worker
     assert (status.verdict.verdict, status.verdict.finding_count) == ("blocked", 2)
 
 
-def test_waiver_of_a_quarantined_rerun_covers_no_hit_that_joins_its_chunk(cluster, worker):
+def test_waiver_of_a_quarantined_rerun_covers_no_hit_that_joins_its_segment(cluster, worker):
     clean = worker.run_clean_campaign()
     other = cluster.start_campaign(Behavior(salt=1))
     unit = worker.take_task(tasks.ExploreTask)
@@ -45,7 +45,8 @@ def test_waiver_of_a_quarantined_rerun_covers_no_hit_that_joins_its_chunk(cluste
     cluster.admin.make_decision(api.DecisionRequest("1", "waive", reason.subject, "a reason", clean))
     assert cluster.admin.get_verdict(clean).verdict == "clean"
     keep_hits(worker, unit, b"second")
-    assert get_codes(cluster.admin.get_verdict(clean)) == {"quarantined"}
+    assert get_codes(cluster.admin.get_verdict(clean)) == {"work"}
+    assert collect_reruns(cluster, worker, clean) == [b"second"]
 
 
 def test_hits_beside_one_that_ends_its_worker_still_block(cluster, worker, monkeypatch):
@@ -55,6 +56,7 @@ def test_hits_beside_one_that_ends_its_worker_still_block(cluster, worker, monke
     monkeypatch.setattr(tuning, "MISSED_POLL_LIMIT", 2)
     behavior = Behavior(witnesses={"before": "a", "after": "b"}, worker_exits=("fatal",))
     campaign = cluster.admin.stop_campaign(cluster.start_campaign(behavior)).id
+    cluster.admin.revive_campaign(campaign)  # Otherwise its first finding would end its reruns.
     command = [
         sys.executable,
         "-m",
@@ -92,15 +94,10 @@ def test_hit_that_fails_alone_keeps_its_finding_pending_and_is_retried_on_a_new_
     worker.save_finding("bug")
     campaign = cluster.start_campaign(scenario_limit=4)
     worker.submit_outcome(worker.take_task(tasks.RecheckTask), FIXED)
-    worker.submit_outcome(worker.take_task(tasks.RerunTask), tasks.Failed("out of memory"))
-    chunk = worker.take_task(tasks.RerunTask)
-    assert chunk.needs_split
-    worker.submit_outcome(chunk, structs.replace(PASSED, split_scenarios=(b"fatal",)))
+    worker.submit_outcome(worker.take_task(tasks.RerunTask), PASSED)
     for _ in range(tuning.MAX_ATTEMPTS):
         assert get_statuses(cluster, campaign) == {"bug": "pending"}
-        single = worker.take_task(tasks.RerunTask)
-        assert not single.needs_split
-        worker.submit_outcome(single, tasks.Failed("out of memory"))
+        worker.submit_outcome(worker.take_task(tasks.RerunTask), tasks.Failed("out of memory"))
     worker.complete_unit(worker.take_task(tasks.ExploreTask))
     worker.poll_tasks(0)
     assert get_codes(cluster.admin.get_verdict(campaign)) == {"quarantined"}

@@ -16,7 +16,7 @@ SCRIPT = Path(__file__).parents[2] / "benchmarks/cluster_fleet.py"
     [
         (
             "--hours 72 --kept-hits 64 --recent-units 10 --units-per-hour 1 --steps steady next-release",
-            "incomplete",
+            "clean",
         ),
         ("--no-bug", "clean"),
     ],

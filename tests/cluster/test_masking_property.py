@@ -9,7 +9,7 @@ from random import Random
 import pytest
 from fake_engine import Behavior
 from test_counted_occurrences import complete_campaign
-from test_omitted_hits import list_records
+from test_regression_set import list_records
 from test_waiver_properties import GATE
 
 from forkhunt.cluster import api, records
@@ -37,7 +37,6 @@ def list_searched_scenarios(cluster):
 @pytest.mark.parametrize("seed", range(8))
 def test_bug_that_an_added_one_masked_blocks_the_next_release(cluster, monkeypatch, seed):
     random = Random(seed)
-    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 1 if seed // len(FREQUENT_BUGS) % 2 else 100_000)
     monkeypatch.setattr(tuning, "MAX_UNMINIMIZED_REPORTS", 1)
     cluster.start_worker("worker-0", 2)
     first = cluster.start_campaign(FREQUENT_BUGS[seed % len(FREQUENT_BUGS)], seed=seed, scenario_limit=200)

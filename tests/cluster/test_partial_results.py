@@ -71,7 +71,6 @@ def test_divergence_blocks_although_its_task_fails(cluster, monkeypatch):
                 ExploreResult(Statistics(), (), CANDIDATES[:2], DUPLICATES, REPORTS[:2]),
                 observations=OBSERVATIONS,
             ),
-            0,
             tasks.ResultLimits(),
         ),
         tasks.Rechecked(

@@ -132,7 +132,6 @@ class ConcurrentWriters:
             stream = self._random.choice(STREAMS)
             self._saved[stream] = len(self.streams[stream])
             apply_streams(state, self.streams, self._saved, self._random)
-        start = task.start if isinstance(task, tasks.RerunTask) else None
         if self._random.random() < 0.5:
             attempt = f"{self._random.random()}"
             self._append_record(
@@ -141,19 +140,18 @@ class ConcurrentWriters:
                     task.id,
                     "host/1",
                     attempt,
-                    tasks.Failed(attempt),
-                    start,
-                    records.CHECK_VERSION,
+                    tasks.Failed(attempt, is_build_error=self._random.random() < 0.5),
+                    check_version=records.CHECK_VERSION,
                 )
             )
             return
         record = records.TaskCompleted(
-            task.build_set, task.id, "host/1", 0.0, rerun_start=start, check_version=records.CHECK_VERSION
+            task.build_set, task.id, "host/1", 0.0, check_version=records.CHECK_VERSION
         )
         if isinstance(task, tasks.RerunTask):
             hit_count = sum(index % 4 == 0 for _, index in task.batches)
             hits = {"finding": hit_count} if hit_count else {}
-            self._append_record(replace(record, hits=hits, rerun_end=task.start + len(task.batches)))
+            self._append_record(replace(record, hits=hits))
             return
         if self._random.random() < 0.5:
             position = self._stream, len(self.streams[self._stream])
@@ -164,9 +162,7 @@ class ConcurrentWriters:
 
     def _is_known(self, state: CoordinatorState, task: tasks.Task) -> bool:
         if isinstance(task, tasks.RerunTask):
-            current = reruns.find_task(state, state.builds[task.build_set], task.id)
-            has_batches = all(index < state.applied.get(stream, 0) for stream, index in task.batches)
-            return has_batches and (current is None or current.start >= task.start)
+            return all(index < state.applied.get(stream, 0) for stream, index in task.batches)
         applied = (item for stream, length in state.applied.items() for item in self.streams[stream][:length])
         return any(
             isinstance(item.record, records.UnitIssued) and item.record.task == task for item in applied

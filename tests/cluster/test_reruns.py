@@ -16,6 +16,7 @@ from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.rerun_ranges import RangeSize
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import derive_seed
@@ -37,7 +38,7 @@ def get_statuses(cluster: ThreadCluster, campaign: str) -> dict[str, str | None]
 
 def read_scenarios(cluster: ThreadCluster, task: tasks.RerunTask) -> list[bytes]:
     payloads = [cluster.read_payload(task, position) for position in task.batches]
-    return [scenario for payload in payloads for scenario in tasks.decode_batch(task.batch_kind, payload)]
+    return tasks.select_scenarios(task, payloads)
 
 
 def collect_reruns(cluster: ThreadCluster, worker: ScriptedWorker, campaign: str) -> list[bytes]:
@@ -59,9 +60,10 @@ def create_state(tmp_path, set_count: int) -> CoordinatorState:
 
 
 def complete_rerun(state: CoordinatorState, task: tasks.RerunTask) -> None:
-    end = task.start + len(task.batches)
-    fields = {"rerun_end": end, "check_version": records.CHECK_VERSION}
-    apply_record(state, (2, 0), records.TaskCompleted(task.build_set, task.id, "worker", 1.0, **fields))
+    record = records.TaskCompleted(
+        task.build_set, task.id, "worker", 1.0, check_version=records.CHECK_VERSION
+    )
+    apply_record(state, (2, 0), record)
 
 
 def record_submitted_hits(monkeypatch: pytest.MonkeyPatch, forces_hedge: bool) -> dict[str, Counter[bytes]]:
@@ -152,7 +154,8 @@ def test_candidates_and_hits_of_partial_and_repeated_results_are_kept_at_once(cl
     assert sorted(collect_reruns(cluster, worker, clean)) == sorted(
         [*many, b"candidate", b"final", b"repeated"]
     )
-    assert cluster.admin.get_verdict(clean).verdict == "clean"
+    # The other campaign has yet to analyze its candidate.
+    assert cluster.admin.revive_campaign(clean).verdict.verdict == "clean"
 
 
 @pytest.mark.parametrize(
@@ -225,7 +228,7 @@ def test_backlog_of_analyses_holds_reruns_back(cluster, worker):
     worker.complete_unit(worker.take_task(tasks.ExploreTask), *"abcdefghi")
     cluster.admin.submit_scenarios(first, [b"scenario"])
     assigned = [task for task in worker.poll_tasks(4) if isinstance(task, tasks.RerunTask)]
-    assert [task.batch_kind for task in assigned] == ["reproduction"]  # That of `first`, without a backlog.
+    assert {task.batch_kind for task in assigned} == {"reproduction"}  # Those of `first`, without a backlog.
 
 
 def test_waiver_of_a_quarantined_rerun_covers_no_later_scenario_and_a_restart_retries_it(cluster, worker):
@@ -249,32 +252,45 @@ def test_waiver_of_a_quarantined_rerun_covers_no_later_scenario_and_a_restart_re
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_every_batch_is_owed_until_it_has_run_in_any_order_of_completions(tmp_path, seed):
+def test_every_scenario_is_owed_until_it_has_run_in_any_order_of_completions(tmp_path, seed):
     generator, state = random.Random(seed), create_state(tmp_path, 2)
-    builds, kept, covered, issued = state.builds["1"], set(), set(), []
-    for index in range(400):
-        action = generator.randrange(3)
+    builds, payloads, covered, issued = state.builds["1"], {}, set(), []
+
+    def list_scenarios(task):
+        return tasks.select_scenarios(task, [payloads[position] for position in task.batches])
+
+    kept = set()
+    for index in range(200):
+        action, size = generator.randrange(4), RangeSize(generator.randint(1, 32), generator.randint(1, 3))
         if action == 0:
-            kept.add(position := (generator.choice([3, 4]), index))
-            apply_record(state, position, records.HitsKept("0", position, generator.randint(1, 20)))
-        elif action == 1 and (open_tasks := list(reruns.find_reruns(state, builds))):
+            position, length = (generator.choice([3, 4]), index), generator.randint(1, 20)
+            kept.update(scenarios := [b"%d-%d" % (index, number) for number in range(length)])
+            payloads[position] = msgspec.msgpack.encode(tasks.compress_items(scenarios))
+            apply_record(state, position, records.HitsKept("0", position, length))
+        elif action == 1 and (open_tasks := list(reruns.find_reruns(state, builds, (), size))):
             issued.append(generator.choice(open_tasks))
-        elif issued:
+        elif action == 2 and issued:
             complete_rerun(state, task := generator.choice(issued))  # It can be late, or a repetition.
-            covered.update(task.batches)
-        open_tasks = list(reruns.find_reruns(state, builds))
-        assert sorted(batch for task in open_tasks for batch in task.batches) == sorted(kept - covered)
-        assert reruns.count_tasks(state, builds).get("rerun", 0) == len(open_tasks)
+            covered.update(list_scenarios(task))
+        elif issued and len(list_scenarios(task := generator.choice(issued))) > 1:
+            failure = "1", task.id, "worker", f"{index}", tasks.Failed("out of memory")
+            apply_record(state, (2, 0), records.TaskFailed(*failure, check_version=records.CHECK_VERSION))
+        leased = generator.sample(issued, min(2, len(issued)))
+        open_tasks = reruns.find_reruns(state, builds, [task.id for task in leased], size)
+        expected = kept.difference(covered, *map(list_scenarios, leased))
+        assert sorted(item for task in open_tasks for item in list_scenarios(task)) == sorted(expected)
+        assert reruns.count_open_scenarios(state, builds) == len(kept - covered)
 
 
 def test_state_does_not_grow_with_the_product_of_hits_and_build_sets(tmp_path):
     state = create_state(tmp_path, 20)
     for index in range(1_000_000 // tasks.MAX_BATCH_LENGTH):
         apply_record(state, (3, index), records.HitsKept("0", (3, 2 * index), tasks.MAX_BATCH_LENGTH))
+    size = len(msgspec.msgpack.encode(state))
     for task in reruns.find_reruns(state, state.builds["1"]):
         complete_rerun(state, task)
     data = msgspec.msgpack.encode(state)
-    assert len(data) < 200_000
+    assert size < 300_000 and len(data) < size + 100
     state = checkpoint.decode_checkpoint(checkpoint.compress_checkpoint(data))
     assert [reruns.count_tasks(state, state.builds[key]) for key in "12"] == [{}, {"rerun": 31_250}]
 

@@ -20,6 +20,7 @@ from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.scheduling import results
+from forkhunt.cluster.coordinator.state.rerun_ranges import parse_task_id
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.errors import RequestError
@@ -103,6 +104,7 @@ def test_finding_after_a_lost_record_is_kept_and_clean_needs_a_waiver(
     restore = restore_beside_survivor(cluster, worker, tmp_path, has_checkpoint=has_checkpoint)
     assert_finding_is_kept(cluster, restore)
     campaign, worker = restore.clean_campaign, ScriptedWorker(cluster, "machine/2")
+    cluster.admin.revive_campaign(campaign)  # It no longer waits for the blocked campaign.
     while "work" in get_codes(cluster.admin.get_verdict(campaign)):
         if isinstance(task := worker.take_task(tasks.BaseTask), tasks.RecheckTask):
             worker.submit_outcome(task, tasks.Rechecked(fake_engine.create_fix()))
@@ -183,9 +185,7 @@ def test_rerun_of_builds_that_a_restore_has_lost_keeps_its_evidence(cluster, wor
     assert code in get_codes(cluster.admin.get_verdict(campaign))
 
 
-def test_rerun_does_not_complete_the_part_of_its_chunk_whose_result_a_restore_has_lost(
-    cluster, worker, tmp_path
-):
+def test_rerun_does_not_complete_the_earlier_range_whose_result_a_restore_has_lost(cluster, worker, tmp_path):
     campaign = worker.run_clean_campaign()
     cluster.start_campaign(Behavior(salt=1), scenario_limit=1)
     unit, empty = worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(Statistics()))
@@ -201,7 +201,7 @@ def test_rerun_does_not_complete_the_part_of_its_chunk_whose_result_a_restore_ha
     create_backup(cluster.config, "admin", tmp_path / "backup")
     worker.submit_outcome(first, empty)
     second = worker.take_task(tasks.RerunTask)
-    assert second.start == 1
+    assert second.batches != first.batches
     restore_alone(cluster, tmp_path / "backup")
     worker.submit_outcome(second, empty)
     assert cluster.admin.get_campaign(campaign).task_counts == {"rerun": 1}
@@ -304,7 +304,7 @@ def test_inconclusive_rerun_of_a_report_that_a_restore_has_lost_leaves_the_gate_
     worker.submit_outcome(first, passed := tasks.Explored(ExploreResult(Statistics())))
     create_backup(cluster.config, "admin", tmp_path / "backup")
     second = take_report_rerun(b"second")
-    assert (second.series, second.chunk) == (first.series, 1)
+    assert parse_task_id(second.id)[:2] == (parse_task_id(first.id).segment, 1)
     restore_alone(cluster, tmp_path / "backup")
     observations = Observations(reports=(Report("client_failure", "second", "alpha", "a trap", b"second"),))
     worker.submit_outcome(second, msgspec.structs.replace(passed, observations=observations))

@@ -51,7 +51,8 @@ def test_campaign_waits_for_blocked_builds_only_while_they_rerun_scenarios(clust
     worker.save_finding("bug")
     campaign = cluster.start_campaign(Behavior(salt=1), scenario_limit=4)
     if is_current:
-        cluster.admin.stop_campaign(cluster.start_campaign(Behavior(bugs={"bug": 1}), seed=1))
+        stopped = cluster.admin.stop_campaign(cluster.start_campaign(Behavior(bugs={"bug": 1}), seed=1))
+        cluster.admin.revive_campaign(stopped.id)
     cluster.admin.submit_scenarios(campaign, [b"scenario"])
     build_set, other_tasks = cluster.admin.get_campaign(campaign).spec.build_set.get_id(), []
     while cluster.admin.get_verdict(campaign).verdict != "clean":

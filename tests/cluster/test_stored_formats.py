@@ -38,14 +38,15 @@ RETIREMENT = VERSION_1.with_name("version-1-retirement")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
-    """Return the distinct batches. A repeated record lists its batch in a second series."""
-    batches = set()
+    """Return the distinct batches. A repeated record lists its batch in a second segment."""
     for builds in state.builds.values():
-        for series in builds.series.values():
-            indexes = (index for chunk in series.chunks for index in chunk)
-            batches.update((builds.id, series.kind, series.payload_stream, index) for index in indexes)
-        builds.series, builds.kept_batch_count = {}, 0
-    return batches
+        builds.kept_counts, builds.class_counts, builds.omitted_counts = {}, {}, {}
+    return {
+        (segment.origin, segment.kind, segment.payload_stream, index)
+        for regression_set in state.regression_sets.values()
+        for segment in regression_set.segments.values()
+        for index in segment.payload_indexes
+    }
 
 
 def remove_rerun_reason(verdict):

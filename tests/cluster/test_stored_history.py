@@ -14,6 +14,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.http import monitoring
 from forkhunt.cluster.coordinator.scheduling import policy
 from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state.seeds import IntervalSet
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.model.work import Analysis, Confirmation, ExploreResult, Statistics
 
@@ -156,10 +157,17 @@ def test_endless_checks_of_some_old_build_sets_do_not_starve_the_others():
     assert cluster.state.builds.keys() - served_ids == {create_spec(0).build_set.get_id()}
 
 
-def count_open_chunks(state: CoordinatorState, builds) -> int:
+def count_open_scenarios(state: CoordinatorState, builds) -> int:
     """Use no index."""
-    origins = (origin for origin in state.builds.values() if origin is not builds)
-    return sum(reruns.count_open_chunks(builds, origin, ["hits", "reproduction"]) for origin in origins)
+    segments = state.regression_sets["fake"].segments.values()
+    owed = (item for item in segments if item.origin != builds.id)
+    # Blocked builds skip the hits of their findings.
+    skipped_counts = (
+        sum(map(len, builds.rerun_cursor.get(key, IntervalSet()).list_gaps(item.length)))
+        for key, item in state.regression_sets["fake"].segments.items()
+        if item.origin != builds.id and item.finding in builds.saved
+    )
+    return sum(item.length for item in owed) - builds.rerun_scenario_count - sum(skipped_counts)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -179,9 +187,9 @@ def test_index_misses_no_work_in_a_random_history(seed, monkeypatch):
             cluster.submit_outcome(WORKER, assignment.task, outcome, seconds)
         activity, current_keys = state.get_activity(), reruns.find_current_keys(state)
         for builds in state.builds.values():
-            chunk_count = count_open_chunks(state, builds)
-            assert reruns.count_tasks(state, builds).get("rerun", 0) == chunk_count
-            owes_reruns = chunk_count and not reruns.is_superseded(state, builds, current_keys)
+            open_count = count_open_scenarios(state, builds)
+            assert reruns.count_open_scenarios(state, builds) == open_count
+            owes_reruns = open_count and not reruns.is_superseded(state, builds, current_keys)
             assert builds.id in activity.backlog or not (owes_reruns or builds.get_tasks(tasks.RecheckTask))
             assert (builds.id in activity.busy) == any(
                 builds.get_tasks(item) for item in (tasks.ExploreTask, tasks.AnalyzeTask, tasks.ConfirmTask)

@@ -159,10 +159,8 @@ def list_rerun_scenarios(cluster, worker, campaign, *reports):
     while "rerun" in cluster.admin.get_campaign(campaign).task_counts:
         for task in worker.poll_tasks():
             if isinstance(task, tasks.RerunTask):
-                for position in task.batches:
-                    scenarios.update(
-                        tasks.decode_batch(task.batch_kind, cluster.read_payload(task, position))
-                    )
+                payloads = [cluster.read_payload(task, position) for position in task.batches]
+                scenarios.update(tasks.select_scenarios(task, payloads))
             if is_background_check(task):
                 worker.complete_check(task, reports=reports)
     return scenarios

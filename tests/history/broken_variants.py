@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http import token_check
 from forkhunt.cluster.coordinator.replication import log, quorum
@@ -62,25 +61,12 @@ def skip_build_verification() -> None:
 
 
 def _skip_reruns(*kinds: str) -> None:
-    open_chunks = reruns._OpenChunks
-    reruns._OpenChunks = lambda builds, series_id, series: (
-        () if series.kind in kinds else open_chunks(builds, series_id, series)
-    )
+    is_required = reruns.is_required
+    reruns.is_required = lambda state, segment: segment.kind not in kinds and is_required(state, segment)
 
 
 def skip_hit_reruns() -> None:
     _skip_reruns("hits", "reproduction")
-
-
-def omit_all_hits() -> None:
-    """This one alone is no defect."""
-    tuning.MAX_KEPT_HITS = 0
-
-
-def skip_regeneration() -> None:
-    omit_all_hits()
-    # Until its cause is known, the hit is a candidate.
-    _skip_reruns("unit", "reproduction")
 
 
 def skip_submitted_reruns() -> None:
@@ -104,8 +90,6 @@ VARIANTS = {
         skip_fsync,
         skip_build_verification,
         skip_hit_reruns,
-        omit_all_hits,
-        skip_regeneration,
         skip_submitted_reruns,
         ignore_reports,
         ignore_stops,

@@ -112,6 +112,9 @@ class CampaignStarted(BaseRecord):
     restored_sequence_number: int = 0
     releases: tuple[tuple[str, tuple[int, ...]], ...] = ()
     tasks: tuple[RerunTask, ...] = ()
+    # The digest keys that were `clean`, and the `count_evidence` of its builds (gate/later_campaigns.py).
+    clean_keys: tuple[str, ...] = ()
+    initial_evidence_count: int = 0
 
 
 class CampaignClosed(BaseRecord):
@@ -171,9 +174,13 @@ class UnitIssued(BaseRecord):
 
 
 class TaskAdded(BaseRecord):
-    """A task whose id is derived from its input, so that adding it again changes nothing."""
+    """A task whose id is derived from its input, so that adding it again changes nothing.
+
+    Without `is_kept`, the scenario of an analysis does not join the regression set.
+    """
 
     task: ScenarioTask | AnalyzeTask | AuditTask | RerunTask
+    is_kept: bool = True
 
 
 class TaskCompleted(BaseRecord):
@@ -181,10 +188,10 @@ class TaskCompleted(BaseRecord):
 
     `hits` counts divergences by finding id. `candidates` are the ids of the analyses that it added.
     `rechecked` are the payloads that a recheck ran, and `check` is its result.
-    A rerun ran its chunk from `rerun_start` up to `rerun_end`.
+    `unkept_hit_count` hits found no room in the regression set.
     `stage_cpu_seconds` has the parts of `cpu_seconds` that the stages of a search took.
     `untested_counts` has, by symptom, the occurrences of reports that were neither tested nor stored.
-    Only earlier releases wrote a `dropped_hit_count` or `inconclusive_reasons`.
+    Only earlier releases wrote `dropped_hit_count`, `inconclusive_reasons`, `rerun_start` or `rerun_end`.
     """
 
     build_set: str
@@ -206,10 +213,11 @@ class TaskCompleted(BaseRecord):
     check: FixCheck | None = None
     # As in `Submission`.
     setup_seconds: float = 0.0
+    unkept_hit_count: int = 0
 
 
 class TaskFailed(BaseRecord):
-    """One failed `attempt`. That of a rerun began at the offset `rerun_start` of its chunk."""
+    """One failed `attempt`. Only earlier releases wrote a `rerun_start`."""
 
     build_set: str
     task: str
@@ -267,9 +275,10 @@ class DuplicateKept(BaseRecord):
 class HitsKept(BaseRecord):
     """A compressed batch of `hit_count` scenarios that diverged on `build_set`. Copies have one `id`.
 
-    `scenario_ids` are those of scenarios that a task ran besides its own. With a `report_kind`, they are
-    occurrences of a report that blocks only through `blocking_reports`. With `is_derived`, they are from the
-    analysis of a rerun's hit, and blocked builds do not rerun them.
+    `scenario_ids` and `hit_classes` have a value for each, unless an earlier release wrote the record. They
+    were counted under `finding`, if any. With a `report_kind`, they are occurrences of a report that blocks
+    only through `blocking_reports`. With `is_derived`, they are from the analysis of a rerun's hit, and
+    blocked builds do not rerun them.
     """
 
     build_set: str
@@ -279,10 +288,12 @@ class HitsKept(BaseRecord):
     scenario_ids: tuple[str, ...] = ()
     report_kind: ReportKind | None = None
     is_derived: bool = False
+    finding: str = ""
+    hit_classes: tuple[str, ...] = ()
 
 
 class HitsOmitted(BaseRecord):
-    """A unit stands for its `hits`. This record is its own payload. `report_kind` is as in `HitsKept`."""
+    """Only earlier releases wrote it. `report_kind` is as in `HitsKept`."""
 
     hits: OmittedHits
     report_kind: ReportKind | None = None
@@ -438,8 +449,6 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
 
 def get_payload_data(record: LogRecord) -> bytes:
     """Return the MessagePack data that a reference to the position of `record` means, or nothing."""
-    if isinstance(record, HitsOmitted):
-        return msgspec.msgpack.encode(record.hits)
     return record.data if isinstance(record, Payload) else b""
 
 

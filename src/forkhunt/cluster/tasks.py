@@ -1,7 +1,7 @@
 """The requests and replies of workers. Tasks are also stored, inside records."""
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from importlib.metadata import version
 from typing import Annotated, Any, Final, Literal
 
@@ -29,7 +29,7 @@ RELEASE: Final = version("forkhunt")
 MAX_EXECUTORS: Final = 4096
 MAX_LISTED_BUILDS: Final = 64
 MAX_SOURCE_WAIT_S: Final = 10.0
-# The scenarios in a batch of hits, and in a chunk of reruns. A chunk takes about as long as a unit.
+# The scenarios in a batch of hits, and in a part of a rerun. Such a part takes about as long as a unit.
 MAX_BATCH_LENGTH: Final = 32
 # The part of a result that cannot be split has two scenarios, each as large as the request that submitted it.
 MAX_SUBMISSION_SIZE: Final = 3 * MAX_BODY_SIZE
@@ -39,17 +39,18 @@ BuildDigests = Annotated[
     list[Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]], Meta(max_length=MAX_LISTED_BUILDS)
 ]
 CpuSeconds = Annotated[float, Meta(ge=0, le=1e12)]
-# The payload of a batch of kept scenarios: see `decode_batch`. That of a `unit` is `OmittedHits`.
+# The payload of a batch of kept scenarios: see `decode_batch`.
 BatchKind = Literal[
     "hits",
-    "unit",
     "reproduction",
     "submitted",
     "report",
     "outdated_report",
     "derived_hits",
 ]
-HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "unit", "reproduction", "outdated_report", "derived_hits")
+HIT_KINDS: Final[tuple[BatchKind, ...]] = ("hits", "reproduction", "outdated_report", "derived_hits")
+# The class of the hits that had no triage.
+UNCLASSIFIED: Final = ""
 
 
 class FeedSnapshot(Record):
@@ -91,10 +92,7 @@ class ExploreTask(BaseTask, tag="explore", kw_only=True):
 
 
 class OmittedHits(Record):
-    """`hit_count` hits that running `unit` again gives. `digests` has their `hash_hits` by part number.
-
-    The scenarios of the reports whose `hash_report` is in `report_digests` count as hits too.
-    """
+    """`hit_count` hits of `unit` that an earlier release did not store. It ran the unit again to get them."""
 
     unit: ExploreTask
     digests: dict[int, bytes]
@@ -160,21 +158,21 @@ class AuditTask(BaseTask, tag="audit", kw_only=True):
 
 
 class RerunTask(BaseTask, tag="rerun", kw_only=True):
-    """Runs `batches` that the build set `origin` keeps: those from offset `start` of a chunk of `series`.
+    """Runs the scenarios in `batches`, which first ran on the build set `origin`.
 
-    With `needs_split`, the worker runs nothing and returns the scenarios as `split_scenarios`. Each then gets
-    a stored task of its own, which has no `series`.
+    They begin at the index `start` of the first batch, and end before the index `stop` of the last.
     """
 
     origin: str
     batch_kind: BatchKind
-    series: str
-    chunk: int
-    start: int
     batches: tuple[Position, ...]
-    # Unused. The tasks that earlier releases stored have this key.
+    start: int = 0
+    stop: int | None = None
+    part_count: int = 1
+    # Unused. The tasks that earlier releases stored have these keys.
+    series: str = ""
+    chunk: int = 0
     event_budget: int = 0
-    needs_split: bool = False
     # If `origin` is no other stored build set: the builds whose client names the scenarios have.
     origin_builds: BuildSet | None = None
 
@@ -228,12 +226,16 @@ class Departure(Struct):
 
 
 class ResultLimits(Record):
-    """What a worker leaves out of a search's result. `corpus_size` is in bytes of scenarios for each part."""
+    """What a worker leaves out of a search's result. `corpus_size` is in bytes of scenarios for each part.
+
+    It omits all hits with `omits_hits`, and else those whose `hash_hit_class` is in `full_classes`.
+    """
 
     omits_hits: bool = False
     thins_samples: bool = False
     corpus_size: int | None = None
     has_audit: bool = True
+    full_classes: tuple[str, ...] = ()
 
 
 class Assignment(Struct):
@@ -320,28 +322,26 @@ class Completed(Record, tag=True, kw_only=True):
 
 
 class HitBatch(Record):
-    """`hit_count` scenarios, from `compress_items`."""
+    """Hits of the cause `signature`, if any, from `compress_items`. `hit_classes` has the class of each."""
 
     data: bytes
-    hit_count: int
+    hit_classes: tuple[str, ...]
+    signature: str = ""
 
 
 class Explored(Completed):
     """Only the final result of a unit completes it and is counted. Any task can send the others.
 
-    An agent moves the scenarios of hits to `hit_batches`, or omits them as in `OmittedHits`.
+    An agent moves the scenarios of hits to `hit_batches`, and counts those that `ResultLimits` omit.
     `unsampled_counts` has, by signature, the hit counts of the duplicates that it removed from `result`.
-    `split_scenarios` are as in `RerunTask`.
     """
 
     result: ExploreResult
     is_final: bool = True
     stage_cpu_seconds: dict[str, float] = {}
     hit_batches: tuple[HitBatch, ...] = ()
-    omitted_digests: dict[int, bytes] = {}
     omitted_count: int = 0
     unsampled_counts: dict[str, int] = {}
-    split_scenarios: tuple[bytes, ...] = ()
 
 
 class Analyzed(Completed):
@@ -425,29 +425,29 @@ def decompress_items(data: bytes) -> list[bytes]:
     return msgspec.msgpack.decode(zstandard.decompress(data), type=list[bytes])
 
 
-def create_hit_batches(scenarios: Iterable[bytes]) -> tuple[HitBatch, ...]:
-    """Return the distinct `scenarios` in batches."""
-    distinct = list(dict.fromkeys(scenarios))
+def hash_hit_class(signature: str, hit_class: str) -> str:
+    """Return the short name that a class of the cause `signature` has in the regression set."""
+    return hashlib.sha256(msgspec.msgpack.encode([signature, hit_class])).hexdigest()[:12]
+
+
+def create_hit_batches(
+    scenarios: Iterable[bytes], signature: str = "", classes: Mapping[bytes, str] | None = None
+) -> tuple[HitBatch, ...]:
+    """Return the distinct `scenarios` in batches. `classes` has the `hash_hit_class` of each, if any."""
+    distinct, classes = list(dict.fromkeys(scenarios)), classes or {}
     slices = (
         distinct[start : start + MAX_BATCH_LENGTH] for start in range(0, len(distinct), MAX_BATCH_LENGTH)
     )
-    return tuple(HitBatch(compress_items(items), len(items)) for items in slices)
-
-
-def hash_hits(scenarios: Iterable[bytes]) -> bytes:
-    """Return a digest that tells whether a search, run again, gave the same `scenarios`."""
-    return hashlib.sha256(msgspec.msgpack.encode(sorted(scenarios))).digest()[:8]
-
-
-def hash_report(report: Report) -> bytes:
-    """Return the `hash_hits` of all occurrences in `report`."""
-    return hash_hits([report.scenario, *report.other_scenarios])
+    return tuple(
+        HitBatch(compress_items(items), tuple(classes.get(item, UNCLASSIFIED) for item in items), signature)
+        for items in slices
+    )
 
 
 def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
-    """Return the scenarios in the encoded `payload`. An agent replaces that of a `unit` with its hits."""
+    """Return the scenarios in the encoded `payload`."""
     match kind:
-        case "hits" | "unit" | "derived_hits":
+        case "hits" | "derived_hits":
             return decompress_items(msgspec.msgpack.decode(payload, type=bytes))
         case "submitted":
             return msgspec.msgpack.decode(payload, type=list[bytes])
@@ -455,6 +455,14 @@ def decode_batch(kind: BatchKind, payload: bytes) -> list[bytes]:
             return [msgspec.msgpack.decode(payload, type=Reproduction).scenario]
         case "report" | "outdated_report":
             return [decode_stored(payload, Report).scenario]
+
+
+def select_scenarios(task: RerunTask, payloads: Sequence[bytes]) -> list[bytes]:
+    """Return the distinct scenarios of all parts of `task`, given the encoded payloads of its batches."""
+    batches = [decode_batch(task.batch_kind, payload) for payload in payloads]
+    batches[-1:] = (batch[: task.stop] for batch in batches[-1:])
+    batches[:1] = (batch[task.start :] for batch in batches[:1])
+    return list(dict.fromkeys(scenario for batch in batches for scenario in batch))
 
 
 def get_inputs(task: Task) -> Sequence[Position]:
@@ -485,7 +493,7 @@ def get_kind(task: Task | type[Task]) -> str:
 
 def count_parts(task: Task) -> int:
     """Return the number of executors that `task` occupies."""
-    return task.part_count if isinstance(task, ExploreTask) else 1
+    return task.part_count if isinstance(task, ExploreTask | RerunTask) else 1
 
 
 def get_host(worker: str) -> str:

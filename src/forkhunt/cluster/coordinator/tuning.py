@@ -150,12 +150,17 @@ REPORT_EVENT_BUDGET: Final = 1_500_000
 MIN_URGENT_RERUN_COUNT: Final = 2
 # Each hit of a search is a rerun on every earlier release, so those get a share of a busy fleet only.
 EXECUTORS_PER_OLD_RERUN: Final = 4
-# Once a build set has stored this many hits, about 150 MB and a core-hour of reruns, its units omit theirs.
-MAX_KEPT_HITS: Final = 100_000
+# The regression set keeps this many hits of a class, and that many of a finding: about 2 core-minutes.
+MAX_HITS_PER_CLASS: Final = 1024
+MAX_HITS_PER_CAUSE: Final = 4096
+# Beyond those, each build set keeps this many of each class, until the class has twice its limit.
+RESERVED_HITS_PER_CLASS: Final = 32
+# Once a campaign has this many hits, a small fleet too sends only some samples of each class.
+MAX_UNTHINNED_HITS: Final = 100_000
+# A worker requests the payloads of a rerun one after the other.
+MAX_BATCHES_PER_RERUN: Final = 32
 # A copy of a batch of hits is recognized among this many. An unrecognized one is only rerun twice.
 MAX_RECENT_BATCHES: Final = 20_000
-# If this many units of a build set cannot be regenerated, the others are not tried.
-MAX_FAILED_REGENERATIONS: Final = 16
 
 # The checks of pull requests get this part of a fleet that has an open campaign.
 CHECK_SHARE: Final = 0.2
@@ -194,7 +199,7 @@ MAX_CACHED_INDEXES: Final = 8
 PROBE_INTERVAL_S: Final = 2.0
 # The items that are compressed together: about 50 kB of a corpus, in 1 ms.
 FEED_BLOCK_LENGTH: Final = 64
-# Two full generations of a corpus, for the regeneration of omitted hits.
+# Two full generations of a corpus, for units that were issued before their generation was evicted.
 MAX_CACHED_FEED_BLOCKS: Final = 512
 # Compressed bytes. A gate query can wait for the encoding and encryption of several pages.
 FEED_PAGE_SIZE: Final = 256 << 10

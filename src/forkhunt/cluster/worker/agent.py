@@ -6,6 +6,7 @@ import math
 import secrets
 import socket
 import time
+from collections.abc import Awaitable
 from contextlib import AsyncExitStack, suppress
 from http import HTTPStatus
 from pathlib import Path
@@ -23,7 +24,7 @@ from forkhunt.cluster.tasks import Assignment, Explored, ExploreTask, Failed, Ou
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.metrics import create_metric, create_metrics_route
-from forkhunt.cluster.transport.peers import call_with_retries, create_session
+from forkhunt.cluster.transport.peers import call_with_retries, cancel_futures, create_session
 from forkhunt.cluster.transport.request_metrics import RequestMetrics
 from forkhunt.cluster.transport.serving import serve_routes
 from forkhunt.cluster.worker.builds import WorkerBuilds
@@ -33,7 +34,6 @@ from forkhunt.cluster.worker.pool import ExecutorPool
 from forkhunt.cluster.worker.results import (
     SampleThinner,
     get_evidence,
-    list_hits,
     merge_parts,
     pack_part,
     split_outcome,
@@ -253,7 +253,14 @@ class Agent:
         """Return the merged result of all parts, or None if another worker has completed the task."""
         task = assignment.task
         part_count = tasks.count_parts(task)
-        parts = await asyncio.gather(*(self._run_part(assignment, part) for part in range(part_count)))
+        # All parts share one download.
+        payloads = asyncio.create_task(self._link.fetch_payloads(task))
+        try:
+            parts = await asyncio.gather(
+                *(self._run_part(assignment, part, payloads) for part in range(part_count))
+            )
+        finally:
+            cancel_futures([payloads])
         if len(results := list(filter(None, parts))) < part_count:
             return None
         outcomes = [result.outcome for result in results]
@@ -267,11 +274,13 @@ class Agent:
         cpu_seconds = sum(result.cpu_seconds for result in results)
         return TaskResult(outcome, cpu_seconds, sum(result.work_seconds for result in results))
 
-    async def _run_part(self, assignment: Assignment, part: int) -> TaskResult | None:
+    async def _run_part(
+        self, assignment: Assignment, part: int, payloads: Awaitable[list[bytes]]
+    ) -> TaskResult | None:
         """Return None if another worker has completed the task."""
         task, started_at = assignment.task, time.monotonic()
         try:
-            outcome, cpu_seconds = await self._run_job(assignment, part, task)
+            outcome, cpu_seconds = await self._run_job(assignment, part, payloads)
         except ObsoleteTaskError:
             return None
         except (RequestError, OSError) as error:
@@ -279,7 +288,7 @@ class Agent:
             outcome, cpu_seconds = find_full_disk(error, lambda: self._directory) or failure, 0.0
         work_seconds = min(time.monotonic() - started_at, MAX_SLOWDOWN * cpu_seconds + WORK_MARGIN_S)
         if isinstance(outcome, Explored):
-            outcome = pack_part(outcome, part, assignment.limits)
+            outcome = pack_part(outcome, assignment.limits)
         if tasks.count_parts(task) > 1 and isinstance(outcome, Explored):
             outcome = await self._submit_discoveries(assignment, outcome)
         if self._demands[task.id] > 1:
@@ -289,67 +298,25 @@ class Agent:
                 self._has_capacity.set()
         return TaskResult(outcome, cpu_seconds, work_seconds)
 
-    async def _run_job(self, assignment: Assignment, part: int, held: tasks.Task) -> tuple[Outcome, float]:
-        """`held` is the task of `assignment`, or the rerun for which that unit runs again."""
+    async def _run_job(
+        self, assignment: Assignment, part: int, payloads: Awaitable[list[bytes]]
+    ) -> tuple[Outcome, float]:
         task, build_set = assignment.task, assignment.build_set
         with self._usage.track_wait("build_download"):
             builds = await self._builds.fetch_builds(build_set)
         self._usage.record_event(task.build_set, "builds_ready")
         with self._usage.track_wait("payload"):
-            job = Job(task, build_set.protocol, builds, await self._link.fetch_payloads(task), part)
+            job = Job(task, build_set.protocol, builds, await payloads, part)
         if origin := assignment.origin:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
             with self._usage.track_wait("build_download"):
                 job.old_builds = await self._builds.fetch_builds(origin)
-        regeneration_seconds = 0.0
-        if origin and isinstance(task, tasks.RerunTask) and task.batch_kind == "unit":
-            omitted = msgspec.msgpack.decode(job.payloads[0], type=tasks.OmittedHits)
-            hits, regeneration_seconds = await self._regenerate_hits(omitted, origin, task)
-            if isinstance(hits, Failed):
-                return hits, regeneration_seconds
-            job.payloads = [msgspec.msgpack.encode(tasks.compress_items(hits))]
-        if isinstance(task, tasks.RerunTask) and task.needs_split:
-            return await self._split_rerun(task, job.payloads), regeneration_seconds
         with self._usage.track_wait("feed"):
-            corpus = await self._link.fetch_feed(task.corpus, held) if isinstance(task, ExploreTask) else None
+            corpus = await self._link.fetch_feed(task.corpus, task) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.AuditTask)
         with self._usage.track_wait("feed"):
-            known = await self._link.fetch_feed(assignment.known, held) if needs_known else None
-        outcome, cpu_seconds = await self._pool.run_job(job, corpus, known)
-        return outcome, regeneration_seconds + cpu_seconds
-
-    async def _split_rerun(self, task: tasks.RerunTask, payloads: list[bytes]) -> Outcome:
-        """Submit each scenario without running it, and return the outcome that ends `task`."""
-        empty = Explored(ExploreResult(tasks.add_statistics([])))
-        for scenario in (item for data in payloads for item in tasks.decode_batch(task.batch_kind, data)):
-            part = structs.replace(empty, is_final=False, split_scenarios=(scenario,))
-            if isinstance(submitted := await self._submit(task, part), Failed):
-                return submitted
-        return empty
-
-    async def _regenerate_hits(
-        self, omitted: tasks.OmittedHits, origin: BuildSet, rerun: tasks.RerunTask
-    ) -> tuple[list[bytes] | Failed, float]:
-        """Run a unit again on its builds, `origin`. Return its hits, and the CPU seconds that this took."""
-        unit, hits, total_seconds = omitted.unit, [], 0.0
-        missing_reports = set(omitted.report_digests)
-        changed = Failed(f"{unit.id} now gives other hits, as it does on another version of forkhunt")
-        for part in range(unit.part_count) if missing_reports else omitted.digests:
-            outcome, cpu_seconds = await self._run_job(Assignment(unit, origin, unit.known), part, rerun)
-            total_seconds += cpu_seconds
-            if isinstance(outcome, Failed):
-                # `is_build_error` would blame the builds of the rerun.
-                return structs.replace(outcome, is_build_error=False), total_seconds
-            evidence = get_evidence(outcome)
-            if part in omitted.digests:
-                if tasks.hash_hits(part_hits := list_hits(evidence)) != omitted.digests[part]:
-                    return changed, total_seconds
-                hits += part_hits
-            for report in (*evidence.result.reports, *evidence.observations.reports):
-                if (digest := tasks.hash_report(report)) in missing_reports:
-                    missing_reports.remove(digest)
-                    hits += (report.scenario, *report.other_scenarios)
-        return changed if missing_reports else hits, total_seconds
+            known = await self._link.fetch_feed(assignment.known, task) if needs_known else None
+        return await self._pool.run_job(job, corpus, known)
 
     async def _submit_discoveries(self, assignment: Assignment, outcome: Explored) -> Outcome:
         """Save a part's candidates, corpus and bulky hits without waiting for its unit. Return the rest."""

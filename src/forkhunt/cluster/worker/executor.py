@@ -207,9 +207,8 @@ def _call_engine(
             )
             return tasks.Rechecked(engine.verify(verify, dict(sorted(job.old_builds.items()))))
         case tasks.RerunTask():
-            scenarios = (item for data in job.payloads for item in tasks.decode_batch(task.batch_kind, data))
             rerun = RerunRequest(
-                scenarios=tuple(dict.fromkeys(scenarios)),
+                scenarios=tuple(tasks.select_scenarios(task, job.payloads)[job.part :: task.part_count]),
                 digests=job.old_digests,
                 is_submitted=task.batch_kind == "submitted",
                 has_shadows=task.batch_kind not in tasks.HIT_KINDS,

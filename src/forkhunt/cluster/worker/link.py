@@ -70,7 +70,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ObsoleteTaskError(Exception):
-    """Another worker has completed the assigned task, or the assigned part of a rerun."""
+    """Another worker has completed the assigned task."""
 
 
 class _CachedFeed:

@@ -1,7 +1,4 @@
-"""Reduces what executors return to what a worker submits, whose size must not grow with the hits.
-
-A unit is a pure function, so a digest stands for the hits that it omits (journal/decisions/hit-storage.md).
-"""
+"""Reduces what executors return to what a worker submits, whose size must not grow with the hits."""
 
 import random
 from collections import Counter
@@ -20,22 +17,35 @@ from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Obser
 MAX_THINNED_SAMPLE_COUNT: Final = 2
 # A worker sends the nth sample of a class once this number to the power n of its results had that class.
 SAMPLE_INTERVAL_FACTOR: Final = 4
+_NO_LIMITS: Final = ResultLimits()
 _EMPTY_PART: Final = Explored(ExploreResult(Statistics()), is_final=False)
 
 
-def _list_duplicate_hits(duplicates: Iterable[DuplicateHits]) -> list[bytes]:
-    return [hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios]
+def _pack_hits(
+    duplicates: Iterable[DuplicateHits], unclassified: Iterable[bytes] = (), limits: ResultLimits = _NO_LIMITS
+) -> tuple[tuple[HitBatch, ...], int]:
+    """Return the hits in batches of one cause each, and the number of those that `limits` omit."""
+    classes = {"": dict.fromkeys(unclassified, tasks.UNCLASSIFIED)}
+    for item in duplicates:
+        hit_class = tasks.hash_hit_class(item.signature, item.hit_class)
+        scenarios = item.ambiguous_scenarios + item.tied_scenarios
+        known = classes.setdefault(item.signature, {})
+        # A scenario can have hits of several classes, and is kept if any has room.
+        is_full = hit_class in limits.full_classes
+        known.update({key: hit_class for key in scenarios if not (is_full and key in known)})
+    full_classes, omitted_count = set(limits.full_classes), 0
+    batches: list[HitBatch] = []
+    for signature, hits in classes.items():
+        kept = [] if limits.omits_hits else [key for key, item in hits.items() if item not in full_classes]
+        batches += tasks.create_hit_batches(kept, signature, hits)
+        omitted_count += len(hits) - len(kept)
+    return tuple(batches), omitted_count
 
 
-def list_hits(outcome: Explored) -> list[bytes]:
-    """Return the distinct scenarios that diverged, other than the candidates."""
-    hits = _list_duplicate_hits(outcome.result.duplicates)
-    return list(dict.fromkeys([*hits, *outcome.observations.hit_scenarios]))
-
-
-def pack_part(outcome: Explored, part: int, limits: ResultLimits) -> Explored:
+def pack_part(outcome: Explored, limits: ResultLimits) -> Explored:
     """Return `outcome` within `limits`, with its hits compressed or omitted."""
-    result, hits = outcome.result, list_hits(outcome)
+    result = outcome.result
+    batches, omitted_count = _pack_hits(result.duplicates, outcome.observations.hit_scenarios, limits)
     result = structs.replace(
         result,
         duplicates=tuple(
@@ -47,12 +57,9 @@ def pack_part(outcome: Explored, part: int, limits: ResultLimits) -> Explored:
         audit_samples=result.audit_samples if limits.has_audit else (),
     )
     observations = structs.replace(outcome.observations, hit_scenarios=())
-    outcome = structs.replace(outcome, result=result, observations=observations)
-    if limits.omits_hits and hits:
-        return structs.replace(
-            outcome, omitted_digests={part: tasks.hash_hits(hits)}, omitted_count=len(hits)
-        )
-    return structs.replace(outcome, hit_batches=tasks.create_hit_batches(hits))
+    return structs.replace(
+        outcome, result=result, observations=observations, hit_batches=batches, omitted_count=omitted_count
+    )
 
 
 def _limit_corpus(entries: Sequence[CorpusEntry], size: int) -> tuple[CorpusEntry, ...]:
@@ -83,7 +90,6 @@ def merge_parts(outcomes: Sequence[Explored]) -> Explored:
             coverage=merge_coverage(result.coverage for result in results),
         ),
         hit_batches=tuple(batch for outcome in outcomes for batch in outcome.hit_batches),
-        omitted_digests={part: digest for item in outcomes for part, digest in item.omitted_digests.items()},
         omitted_count=sum(outcome.omitted_count for outcome in outcomes),
         stage_cpu_seconds=stage_cpu_seconds,
         observations=sum((outcome.observations for outcome in outcomes), Observations()),
@@ -115,17 +121,16 @@ def split_outcome(outcome: Outcome) -> Iterator[Outcome]:
         yield from (structs.replace(_EMPTY_PART, observations=part) for part in parts)
         for batch in batches:
             hits = tasks.decompress_items(batch.data)
+            classes = dict(zip(hits, batch.hit_classes, strict=True))
             for group in [hits] if len(batch.data) <= MAX_BODY_SIZE else ([hit] for hit in hits):
-                yield structs.replace(_EMPTY_PART, hit_batches=tasks.create_hit_batches(group))
+                pieces = tasks.create_hit_batches(group, batch.signature, classes)
+                yield structs.replace(_EMPTY_PART, hit_batches=pieces)
         yield rest
 
 
 def _detach_evidence(outcome: Outcome) -> tuple[Outcome, Observations, tuple[HitBatch, ...]]:
     """Return `outcome` without its lists of scenarios, and the evidence in those. Samples are dropped."""
-    evidence, batches = (
-        outcome.observations,
-        tasks.create_hit_batches(_list_duplicate_hits(outcome.observations.duplicates)),
-    )
+    evidence, (batches, _) = outcome.observations, _pack_hits(outcome.observations.duplicates)
     others = structs.replace(evidence, candidates=(), duplicates=(), reports=(), hit_scenarios=())
     match outcome:
         case Explored(result=result):
@@ -140,7 +145,7 @@ def _detach_evidence(outcome: Outcome) -> tuple[Outcome, Observations, tuple[Hit
             # The first candidate stays, since the finding is `inconclusive` until its analysis.
             result = recheck.result
             evidence += Observations(result.candidates[1:], reports=result.reports)
-            batches += tasks.create_hit_batches(_list_duplicate_hits(result.duplicates))
+            batches += _pack_hits(result.duplicates)[0]
             duplicates = tuple(
                 structs.replace(item, tied_scenarios=(), ambiguous_scenarios=()) for item in result.duplicates
             )
@@ -199,13 +204,8 @@ class SampleThinner:
         )
         self._sample_counts.update(chosen := by_rarity[:MAX_THINNED_SAMPLE_COUNT])
         sampled = tuple(map(duplicates.pop, chosen))
-        # A later release thus reruns some hits of every class at once, however late the class appeared.
-        batches: tuple[HitBatch, ...] = tasks.create_hit_batches(
-            item.sample.scenario for item in sampled if outcome.omitted_count
-        )
         return structs.replace(
             outcome,
             result=structs.replace(outcome.result, duplicates=sampled),
-            hit_batches=outcome.hit_batches + batches,
             unsampled_counts=dict(_count_hits(duplicates.values())),
         )

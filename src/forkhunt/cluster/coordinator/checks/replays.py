@@ -49,9 +49,6 @@ def create_replay_task(task_id: str, build_set_id: str, replays: Sequence[Replay
         origin=build_set_id,
         origin_builds=replays[0].origin,
         batch_kind=replays[0].kind,
-        series="",
-        chunk=0,
-        start=0,
         batches=tuple(replay.form for replay in replays),
     )
 

@@ -10,6 +10,7 @@ from typing import Final
 from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
+from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import (
     count_reports,
     find_reports,
@@ -17,7 +18,7 @@ from forkhunt.cluster.coordinator.gate.reports import (
     list_culprits,
 )
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import reruns, retirement
+from forkhunt.cluster.coordinator.state import regression_set, reruns, retirement
 from forkhunt.cluster.coordinator.state.decision_records import SYSTEM_ACTOR
 from forkhunt.cluster.coordinator.state.state import (
     FIRED_FAULTS_KEY,
@@ -25,7 +26,7 @@ from forkhunt.cluster.coordinator.state.state import (
     CampaignState,
     CoordinatorState,
 )
-from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask, RerunTask
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask
 from forkhunt.model.upgrades import format_upgrade
 
 MAX_LISTED_ITEMS: Final = 100
@@ -47,9 +48,6 @@ async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id:
 def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     """Return the verdict that `state` supports."""
     all_builds = state.get_equivalent_builds(campaign.build_set)
-    regenerations = {
-        item.subject: item for builds in all_builds for item in reruns.list_regenerations(state, builds)
-    }.values()
     waivers = _collect_waivers(state, all_builds)
     shown_waivers = {
         *waivers.values(),
@@ -75,10 +73,7 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         closures=closures[-MAX_LISTED_ITEMS:],
         closure_count=len(closures),
         over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
-        dropped_hit_count=sum(
-            builds.dropped_hit_count for builds in (all_builds[0], *reruns.find_origins(state, all_builds[0]))
-        )
-        + sum(item.origin.count_hits("unit") for item in regenerations if item.waiver),
+        dropped_hit_count=_count_dropped_hits(state, all_builds[0]),
         state_counts=campaign.statistics.state_counts,
         slow_builds=campaign.statistics.find_slow_builds(),
         coverage={
@@ -103,12 +98,31 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     return verdict
 
 
+def list_clean_keys(state: CoordinatorState, protocol: str) -> tuple[str, ...]:
+    """Return the digest keys of `protocol` whose last campaign is `clean`, for `CampaignStarted`."""
+    active = list(state.get_activity().by_protocol[protocol].active.values())
+    campaigns = ((builds, state.campaign_index.get_last_campaign(builds.id)) for builds in active)
+    keys = {
+        builds.digest_key
+        for builds, campaign in campaigns
+        if campaign.close_reason and not builds.saved and evaluate_gate(state, campaign).verdict == "clean"
+    }
+    return tuple(sorted(keys))
+
+
+def _count_dropped_hits(state: CoordinatorState, builds: BuildState) -> int:
+    count = regression_set.get_regression_set(state, builds).unkept_count + builds.dropped_hit_count
+    for origin in reruns.find_origins(state, builds):
+        omission = reruns.find_omission(state, origin)
+        count += origin.dropped_hit_count + (omission.hit_count if omission and omission.waiver else 0)
+    return count
+
+
 def _collect_waivers(state: CoordinatorState, all_builds: list[BuildState]) -> Mapping[str, Decision]:
     """Return, by subject, the waivers of the equivalent `all_builds`, and those that hold for all builds."""
-    regenerations = (item for builds in all_builds for item in reruns.list_regenerations(state, builds))
-    shared_waivers = {item.subject: item.waiver for item in regenerations if item.waiver}
-    unsaved = [reason.subject for reason in _find_unsaved_divergences(state, all_builds[0]) if reason.subject]
-    shared_waivers |= {key: waiver for key in unsaved if (waiver := reruns.find_shared_waiver(state, key))}
+    shared = *_find_unsaved_divergences(state, all_builds[0]), *_find_omitted_hits(state, all_builds)
+    subjects = (reason.subject for reason in shared if reason.subject)
+    shared_waivers = {key: waiver for key in subjects if (waiver := reruns.find_shared_waiver(state, key))}
     shared_waivers |= fix_reasons.find_untestable_waivers(state, all_builds[0])
     return ChainMap(state.waivers.get(all_builds[0].digest_key, {}), shared_waivers)
 
@@ -155,10 +169,11 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
     waivers = _collect_waivers(state, all_builds)
     for builds in all_builds:
         yield from _find_unfinished_work(state, builds)
-        yield from _find_omitted_hits(state, builds, campaign.peak_fleet[1])
         yield from _find_dropped_hits(state, builds)
         yield from _find_unresolved_divergences(builds)
         yield from fix_reasons.find_inconclusive_fixes(state, campaign, builds, waivers)
+    yield from find_later_campaigns(state, campaign)
+    yield from _find_omitted_hits(state, all_builds)
     yield from _find_unminimized_reports(state, state.builds[campaign.build_set])
     yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
     for report, client, is_blocking, message, suspects in find_reports(state, campaign):
@@ -240,12 +255,11 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
             "or `upgrades` does not say between which builds to run their upgrade"
         )
         yield Reason("rejected", message, subject)
-    for task_id in (key for key, item in builds.quarantined.items() if not reruns.is_regeneration(item)):
+    for task_id, task in builds.quarantined.items():
         failures = builds.failures[task_id]
         summary = f"task {task_id} failed {len(failures)} times"
-        # A rerun or a recheck can grow, and a waiver must not cover the scenarios that are added later.
-        task = reruns.find_task(state, builds, task_id)
-        subject = f"{task_id}-{task.start + len(task.batches)}" if isinstance(task, RerunTask) else task_id
+        subject = task_id
+        # A recheck can grow, and a waiver must not cover the scenarios that are added later.
         if isinstance(task, RecheckTask):
             subject += f"-{sum(map(len, state.reproductions[task.item].values()))}"
         yield Reason("quarantined", f"{summary}: {failures[-1].failure.message}", subject, summary)
@@ -266,7 +280,7 @@ def _find_unsaved_divergences(state: CoordinatorState, builds: BuildState) -> It
     """Only a saved finding or a minimized report gets the test of a fix. A waiver holds for all builds."""
     for origin in reruns.find_origins(state, builds):
         if origin.digest_key != builds.digest_key and (subjects := _list_unsaved_subjects(state, origin)):
-            campaign = min(item.id for item in state.campaigns.values() if item.build_set == origin.id)
+            campaign = min(item.id for item in state.campaign_index.list_campaigns(origin.id))
             message = f"problems of {campaign} whose triage failed, so that no fix is tested: {len(subjects)}"
             yield Reason("unsaved", message, compute_id("unsaved", subjects))
 
@@ -296,20 +310,14 @@ def _compute_hits_subject(builds: BuildState, finding: str) -> str:
     return compute_id("hits", builds.id, finding, builds.hits[finding])
 
 
-def _find_omitted_hits(state: CoordinatorState, builds: BuildState, executor_count: int) -> Iterator[Reason]:
-    for origin, open_count, failed_ids, subject, _ in reruns.list_regenerations(state, builds):
-        hours = open_count * reruns.estimate_regeneration_seconds(state, builds, origin) / 3600
-        message = (
-            f"{origin.count_hits('unit'):,} hits of other builds must be regenerated and rerun; "
-            f"units left: {open_count:,}, about {hours:,.1f} core-hours"
-        )
-        if executor_count:
-            message += f", or {hours / executor_count:,.1f} hours on {executor_count:,} executors"
-        summary = None
-        if failed_ids:
-            summary = f"{message}; {len(failed_ids)} failed"
-            message = f"{summary}: {builds.failures[failed_ids[0]][-1].failure.message}"
-        yield Reason("omitted_hits", message, subject, summary)
+def _find_omitted_hits(state: CoordinatorState, all_builds: list[BuildState]) -> Iterator[Reason]:
+    for origin in state.get_activity().get_evidence(all_builds[0]).origins.values():
+        if (omission := reruns.find_omission(state, origin)) and any(
+            item is not origin for item in all_builds
+        ):
+            hits = f"{omission.hit_count:,} hits of other builds"
+            message = f"an earlier version of forkhunt omitted {hits}; they cannot be rerun"
+            yield Reason("omitted_hits", message, omission.subject)
 
 
 def _find_dropped_hits(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:

@@ -20,13 +20,7 @@ def is_task_feed(state: CoordinatorState, request: FeedRequest) -> bool:
     builds, name = state.builds.get(request.build_set), request.snapshot.feed
     if builds is None or (task := reruns.find_task(state, builds, request.task)) is None:
         return False
-    if name == builds.id or (isinstance(task, ExploreTask) and name == task.corpus.feed):
-        return True
-    if not reruns.is_regeneration(task):
-        return False
-    # It runs a unit of its origin again, with any generation of that campaign's corpus.
-    campaigns = state.campaign_index.list_campaigns(task.origin)
-    return name == task.origin or any(name.startswith(item.get_corpus_name()) for item in campaigns)
+    return name == builds.id or (isinstance(task, ExploreTask) and name == task.corpus.feed)
 
 
 class FeedServer:
@@ -71,7 +65,7 @@ class FeedServer:
         return block if is_whole else compress_items(decompress_items(block)[selection])
 
     async def _fetch_evicted_block(self, name: str, stream: int, start: int) -> bytes:
-        """A fleet that regenerates hits asks for each block at once, so its requests share one read."""
+        """Many workers can ask for a block at once, so their requests share one read."""
         indexes = self._state.feeds[name].indexes[stream]
         numbers = range(start, min(len(indexes), start + tuning.FEED_BLOCK_LENGTH))
         read = self._reads.get(key := (name, stream, numbers))

@@ -5,6 +5,7 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.cluster.api import CampaignStatus
+from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 
 # By kind of task, in the order of display.
@@ -50,6 +51,8 @@ def _describe_activity(state: CoordinatorState, status: CampaignStatus) -> str:
         ):
             if other.open_unit_count or other.close_reason is None:
                 return f"finished; the verdict waits for {other.id}, which tests the same builds"
+        if not parts and any(find_later_campaigns(state, campaign)):
+            return "finished; the verdict waits for a later campaign, which is still finding scenarios"
         return ", ".join(parts) or "waiting for the last tasks"
     if status.statistics.scenario_count:
         return ", ".join(["searching", *parts])

@@ -17,6 +17,7 @@ from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.config import CHECK_READERS, CHECKERS, READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.gate.later_campaigns import count_evidence, find_later_campaigns
 from forkhunt.cluster.coordinator.http import access, decisions, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.checks import CheckServer
@@ -339,7 +340,7 @@ class Coordinator:
             releases = await asyncio.to_thread(
                 validation.read_releases, dict(zip(builds, paths, strict=True))
             )
-            build_set = spec.build_set.get_id()
+            known = self.state.builds.get(build_set := spec.build_set.get_id())
             await self._save_record(
                 records.CampaignStarted(
                     campaign_id,
@@ -351,6 +352,8 @@ class Coordinator:
                     sequence_number,
                     releases=releases,
                     tasks=create_release_tasks(self.state, spec.build_set),
+                    clean_keys=gate.list_clean_keys(self.state, spec.build_set.protocol),
+                    initial_evidence_count=count_evidence(self.state, known) if known else 0,
                 ),
                 call,
             )
@@ -359,7 +362,9 @@ class Coordinator:
     async def _resume_campaign(self, campaign: CampaignState, request_id: str | None, call: Call) -> None:
         if request_id in campaign.request_ids:
             return
-        if self.state.builds[campaign.build_set].is_retired:
+        if self.state.builds[campaign.build_set].is_retired or any(
+            find_later_campaigns(self.state, campaign)
+        ):
             await self._save_record(retirement.create_revival(self.state, campaign), call)
         attempts = tuple(
             failure.attempt

@@ -20,6 +20,7 @@ from forkhunt.cluster.api import (
 )
 from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
 from forkhunt.cluster.coordinator.gate.grouping import get_merge_target, link_reports
+from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import find_reports, list_culprits
 from forkhunt.cluster.coordinator.http import access
 from forkhunt.cluster.coordinator.state import reruns
@@ -50,8 +51,11 @@ def describe_campaign(
     is_settled = is_settled and not any(
         reruns.delays_settlement(state, other, origin)
         for origin in state.get_equivalent_builds(builds.id)
-        if origin.kept_batch_count and not (origin.is_retired or reruns.is_blocked(state, origin))
+        if origin.kept_counts and not (origin.is_retired or reruns.is_blocked(state, origin))
         for other in reruns.select_builds_with_checks(state, list(state.get_activity().backlog))
+    )
+    is_settled = is_settled and (
+        verdict.verdict == "blocked" or not any(find_later_campaigns(state, campaign))
     )
     failures = [builds.failures[task_id][-1].failure for task_id in builds.quarantined]
     build_error = next((failure.message for failure in failures if failure.is_build_error), None)
@@ -307,17 +311,17 @@ def get_finding_status(state: CoordinatorState, builds: BuildState, finding: str
     if _list_inconclusive_reasons(state, builds, finding):
         return "inconclusive"
     origins = _list_hit_origins(state, builds, finding)
-    has_reruns = any(reruns.has_open_hits(state, builds, origin) for origin in origins)
-    omitting_ids = {item.origin.id for item in reruns.list_regenerations(state, builds) if not item.waiver}
-    has_reruns = has_reruns or any(origin.id in omitting_ids for origin in origins)
-    if has_reruns or _list_unexplained_reruns(builds, origins):
+    open_ids = reruns.find_origins_of_open_hits(state, builds)
+    if any(origin.id in open_ids for origin in origins) or _list_unexplained_reruns(builds, origins):
+        return "pending"
+    if any((omission := reruns.find_omission(state, item)) and not omission.waiver for item in origins):
         return "pending"
     # The hit of a recheck can have the signature of another finding.
     return "unconfirmed" if status == "reproduces" else status
 
 
 def _list_hit_origins(state: CoordinatorState, builds: BuildState, finding: str) -> list[BuildState]:
-    """Batches mix the hits of findings, so all those from the builds on which it has hits concern it."""
+    """A hit can be counted under the wrong finding, so all those of the builds that show it concern it."""
     origins = reruns.find_origins(state, builds)
     return [origin for origin in origins if finding in origin.hits or finding in origin.saved]
 

@@ -9,6 +9,7 @@ from itertools import chain
 from forkhunt.cluster.api import WorkerStatus
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
+from forkhunt.cluster.coordinator.state.rerun_ranges import parse_task_id
 from forkhunt.cluster.tasks import Assignment, PollRequest, count_parts, get_host
 
 
@@ -42,9 +43,9 @@ class Fleet:
         self.campaign_filters: Counter[str | None] = Counter()
         # False while further workers may still be on their way from another coordinator.
         self.is_complete = True
-        # The leased rechecks and reruns: in all, and by kind and build set.
+        # The executors of the leased rechecks and reruns: in all, and by build set and task id.
         self.check_count = 0
-        self._check_counts: Counter[tuple[str, str]] = Counter()
+        self._check_counts: dict[str, dict[str, int]] = {}
         # The workers of other coordinators, which can confirm findings too (remote_workers.py).
         self.remote_workers: list[PollRequest] = []
         self._poll_times: dict[str, float] = {}
@@ -62,9 +63,13 @@ class Fleet:
         """Return how long `poll` waits for a task."""
         return min(self.poll_interval_s, poll.interval_s) if poll.free_count else 0.0
 
-    def count_checks(self, build_set: str, kinds: Collection[str] = CHECK_KINDS) -> int:
-        """Return the number of leased checks of `kinds` on `build_set`."""
-        return sum(self._check_counts[kind, build_set] for kind in kinds)
+    def count_checks(self, build_set: str) -> int:
+        """Return the number of executors that the leased checks on `build_set` occupy."""
+        return sum(self._check_counts.get(build_set, {}).values())
+
+    def get_check_ids(self, build_set: str) -> Collection[str]:
+        """Return the ids of the leased checks on `build_set`."""
+        return self._check_counts.get(build_set, {})
 
     def register_poll(self, poll: PollRequest, now: float) -> None:
         """Renew a worker. A lease that it does not list, as after a lost reply, is released."""
@@ -163,10 +168,14 @@ class Fleet:
 
     def _count_lease(self, task_id: str, change: int) -> None:
         if build_set := get_checked_build_set(task_id):
-            self.check_count += change
-            self._check_counts[key := (task_id.partition("-")[0], build_set)] += change
-            if not self._check_counts[key]:
-                del self._check_counts[key]
+            part_count = rerun_range.part_count if (rerun_range := parse_task_id(task_id)) else 1
+            self.check_count += change * part_count
+            counts = self._check_counts.setdefault(build_set, {})
+            counts[task_id] = part_count
+            if change < 0:
+                del counts[task_id]
+            if not counts:
+                del self._check_counts[build_set]
 
     def remove_worker(self, worker: str) -> PollRequest:
         """Forget `worker` and its leases, and return its last poll."""

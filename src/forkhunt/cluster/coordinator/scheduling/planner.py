@@ -13,9 +13,12 @@ from forkhunt.cluster.coordinator.scheduling.fleet import Fleet, get_checked_bui
 from forkhunt.cluster.coordinator.scheduling.shares import Shares
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.hints import Queue
+from forkhunt.cluster.coordinator.state.regression_set import list_full_classes
+from forkhunt.cluster.coordinator.state.rerun_ranges import RangeSize
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import CloseReason
 from forkhunt.cluster.tasks import (
+    MAX_BATCH_LENGTH,
     TRIAGE_TASK_TYPES,
     AnalyzeTask,
     AuditTask,
@@ -28,6 +31,7 @@ from forkhunt.cluster.tasks import (
     ResultLimits,
     ScenarioTask,
     Task,
+    count_parts,
     get_kind,
 )
 
@@ -54,9 +58,6 @@ def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, que
     is_searching = builds.id in shares.open_campaigns
     limit = fleet.executor_count // (2 if is_searching else 1)
     yield from _find_reruns(state, fleet, shares, builds, max(tuning.MIN_URGENT_RERUN_COUNT, limit))
-    # The releases before the first omitted hit must not slow the campaign that has those hits.
-    if builds.digest_key in shares.current_keys or shares.follows_omission(builds):
-        yield from _find_regenerations(state, fleet, builds, limit)
 
 
 def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
@@ -73,9 +74,6 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queu
             return
     yield from _find_rechecks(state, builds, fleet)
     yield from _find_reruns(state, fleet, shares, builds, fleet.executor_count)
-    # An open campaign leaves executors idle only briefly, and a regeneration would keep them for long.
-    if shares.is_awaited(builds) or not shares.open_campaigns:
-        yield from _find_regenerations(state, fleet, builds, fleet.executor_count)
 
 
 def choose_result_limits(
@@ -85,15 +83,13 @@ def choose_result_limits(
     is_large = _is_large(fleet)
     if not isinstance(task, ExploreTask):
         return ResultLimits(thins_samples=is_large)
-    campaign = state.campaigns[task.campaign]
-    # One round of a large fleet's units can have several times the limit.
-    expected_count = campaign.hit_count * campaign.open_unit_count // max(1, campaign.completed_unit_count)
-    omits_hits = state.builds[task.build_set].count_hits("hits") + expected_count >= tuning.MAX_KEPT_HITS
+    full_classes = list_full_classes(state, state.builds[task.build_set])
     if not is_large:
-        return ResultLimits(omits_hits, thins_samples=omits_hits)
+        is_frequent = state.campaigns[task.campaign].hit_count >= tuning.MAX_UNTHINNED_HITS
+        return ResultLimits(thins_samples=is_frequent, full_classes=full_classes)
     unit_interval_s = task.event_budget / tuning.EVENTS_PER_CORE_SECOND / max(1, len(fleet.leases))
     return ResultLimits(
-        omits_hits,
+        full_classes=full_classes,
         thins_samples=True,
         corpus_size=math.ceil(tuning.CORPUS_BYTES_PER_SECOND * unit_interval_s / task.part_count),
         has_audit=generator.random() < tuning.AUDITS_PER_SECOND * unit_interval_s,
@@ -167,7 +163,9 @@ class UnitPlanner:
         builds = state.builds[campaign.build_set]
         # Rechecks come first, because they turn the earlier findings into known causes.
         is_first_unit = campaign.next_part == 0 and get_kind(ExploreTask) not in builds.cpu_seconds
-        awaits_rechecks = is_first_unit and _has_finding_rechecks(builds)
+        awaits_rechecks = (
+            is_first_unit and _has_finding_rechecks(builds) and not _has_spare_executors(builds, fleet)
+        )
         self._is_held_back = awaits_rechecks or _has_backlog(builds, fleet)
         self._candidate_count = len(builds.get_tasks(AnalyzeTask))
 
@@ -259,33 +257,38 @@ def _has_workers(state: CoordinatorState, fleet: Fleet, builds: BuildState) -> b
 def _find_reruns(
     state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState, limit: int
 ) -> Iterator[Task]:
-    """Yield unleased rechecks of reports and reruns on `builds`, of which at most `limit` run at once."""
+    """Yield unleased rechecks of reports and reruns on `builds`, which occupy about `limit` executors."""
     # Each hit of an unknown cause is a candidate to analyze, so reruns pause on a backlog and ramp up.
-    is_held_back = builds.is_retired or _has_finding_rechecks(builds) or _has_backlog(builds, fleet)
-    if not is_held_back and _has_workers(state, fleet, builds):
-        limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-        rechecks = (
-            None if key in fleet.leases else task for key, task in builds.get_tasks(RecheckTask).items()
-        )
-        # Settlement waits for the rechecks of superseded builds, and not for their reruns.
-        is_superseded = reruns.is_superseded(state, builds, shares.current_keys)
-        rerun_tasks = () if is_superseded else reruns.find_reruns(state, builds, fleet.leases)
-        yield from filter(None, islice(chain(rechecks, rerun_tasks), limit))
+    is_held_back = _has_finding_rechecks(builds) or _has_backlog(builds, fleet)
+    if is_held_back or not reruns.owes_checks(state, builds) or not _has_workers(state, fleet, builds):
+        return
+    free_count = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
+    if (free_count := free_count - fleet.count_checks(builds.id)) <= 0:
+        return
+    tasks = _find_unleased(builds, RecheckTask, fleet)
+    # Settlement waits for the rechecks of superseded builds, and not for their reruns.
+    if not reruns.is_superseded(state, builds, shares.current_keys):
+        size = _choose_range_size(state, fleet, shares, builds)
+        tasks = chain(tasks, reruns.find_reruns(state, builds, fleet.get_check_ids(builds.id), size))
+    for task in tasks:
+        yield task
+        if (free_count := free_count - count_parts(task)) <= 0:
+            return
 
 
-def _find_regenerations(
-    state: CoordinatorState, fleet: Fleet, builds: BuildState, limit: int
-) -> Iterator[Task]:
-    """Yield unleased reruns of omitted hits on `builds`, until `limit` reruns run there."""
-    if (
-        _has_workers(state, fleet, builds)
-        # This work is cheaper, and can block the builds.
-        and not any(map(builds.get_tasks, (RecheckTask, *TRIAGE_TASK_TYPES)))
-        and reruns.list_regenerations(state, builds)
-    ):
-        limit = min(limit, tuning.INITIAL_UNIT_WINDOW + builds.completed_rerun_count)
-        free_count = max(0, limit - fleet.count_checks(builds.id, [get_kind(RerunTask)]))
-        yield from islice(reruns.find_regeneration_tasks(state, builds, fleet.leases), free_count)
+def _choose_range_size(
+    state: CoordinatorState, fleet: Fleet, shares: Shares, builds: BuildState
+) -> RangeSize:
+    """No executor gets more than its share of the open scenarios, so the parts shrink toward the end."""
+    part_count = min(
+        math.ceil(fleet.executor_count / tuning.EXECUTORS_PER_BASE_BUDGET),
+        fleet.executor_count // len(fleet.workers),
+    )
+    # Each further worker has to compile the builds, which only an awaited verdict is worth.
+    if not shares.is_awaited(builds):
+        return RangeSize(MAX_BATCH_LENGTH, part_count)
+    share = math.ceil(reruns.count_open_scenarios(state, builds) / fleet.executor_count)
+    return RangeSize(min(max(1, share), MAX_BATCH_LENGTH), part_count)
 
 
 def _find_unleased(builds: BuildState, task_type: type[Task], fleet: Fleet) -> Iterator[Task]:
@@ -298,6 +301,12 @@ def _is_finding_recheck(task: Task) -> TypeGuard[RecheckTask]:
 
 def _has_finding_rechecks(builds: BuildState) -> bool:
     return any(map(_is_finding_recheck, builds.get_tasks(RecheckTask).values()))
+
+
+def _has_spare_executors(builds: BuildState, fleet: Fleet) -> bool:
+    """Test whether all rechecks of findings run, and the first round of units would leave executors idle."""
+    waiting = filter(_is_finding_recheck, _find_unleased(builds, RecheckTask, fleet))
+    return fleet.executor_count > tuning.INITIAL_UNIT_WINDOW and not any(waiting)
 
 
 def _get_urgent_recheck_limit(builds: BuildState, fleet: Fleet) -> int | None:
@@ -314,7 +323,7 @@ def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) ->
 
     Its bug is the likeliest to remain. Until it is a known cause, its hits in other rechecks need analyses.
     """
-    if builds.is_retired:
+    if not reruns.owes_checks(state, builds):
         return
     tasks = (task for task in _find_unleased(builds, RecheckTask, fleet) if _is_finding_recheck(task))
     while batch := list(islice(tasks, tuning.SORTED_RECHECK_COUNT)):

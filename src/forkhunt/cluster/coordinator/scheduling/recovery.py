@@ -11,7 +11,7 @@ from msgspec import structs
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state import rerun_ranges, reruns
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.streams import Lengths
 from forkhunt.cluster.tasks import (
@@ -79,9 +79,8 @@ def detach_outdated_result(
         case (ExploreTask() | ScenarioTask()) as unit, Explored() as outcome if (
             unit.campaign not in state.campaigns
         ):
-            # Omitted hits cannot be regenerated without the campaign's corpus.
             result = structs.replace(outcome.result, corpus=(), coverage={})
-            outcome = structs.replace(outcome, result=result, omitted_digests={})
+            outcome = structs.replace(outcome, result=result)
         case AnalyzeTask(), Analyzed(analysis=analysis) if is_candidate_lost:
             forms = tuple(filter(None, (analysis.original, analysis.minimized, *analysis.candidates)))
             reports = (analysis.report,) if analysis.report else ()
@@ -94,7 +93,7 @@ def detach_outdated_result(
             return submission
     # No such task is open, so this completes nothing, and its scenarios are kept as new ones.
     detached = ScenarioTask(
-        id=compute_id("detached", task.id, task.start if isinstance(task, RerunTask) else 0),
+        id=compute_id("detached", task.id),
         build_set=builds.id,
         campaign=min(item.id for item in state.campaign_index.list_campaigns(builds.id)),
         scenarios=(0, 0),
@@ -104,6 +103,7 @@ def detach_outdated_result(
 
 
 def _is_outdated_rerun(state: CoordinatorState, task: RerunTask) -> bool:
-    """Test whether a restore has lost the origin of `task`, or the reruns before it in its chunk."""
-    current = reruns.find_task(state, state.builds[task.build_set], task.id)
-    return task.origin not in state.builds or (isinstance(current, RerunTask) and current.start < task.start)
+    """Test whether a restore has lost the origin of `task`, or one of its scenarios."""
+    rerun_range, builds = rerun_ranges.parse_task_id(task.id), state.builds[task.build_set]
+    is_range_lost = rerun_range is not None and reruns.find_segment(state, builds, rerun_range) is None
+    return task.origin not in state.builds or is_range_lost

@@ -3,7 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import Any, Final
 
 import msgspec
 from msgspec import structs
@@ -14,6 +14,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduling import report_writer
+from forkhunt.cluster.coordinator.scheduling.hit_writer import HitWriter
 from forkhunt.cluster.coordinator.scheduling.recovery import detach_outdated_result
 from forkhunt.cluster.coordinator.scheduling.report_writer import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.scheduling.sampling import HitSampler
@@ -24,34 +25,27 @@ from forkhunt.cluster.coordinator.state.findings import count_confirmations, is_
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import Position, covers_lengths
 from forkhunt.cluster.tasks import (
-    MAX_BATCH_LENGTH,
     Analyzed,
     AnalyzeTask,
     Audited,
     AuditTask,
-    BatchKind,
     Confirmed,
     ConfirmTask,
     Explored,
     ExploreTask,
     Failed,
-    HitBatch,
     Minimized,
     MinimizeTask,
-    OmittedHits,
     Rechecked,
     RecheckTask,
     RerunTask,
     ScenarioTask,
     Submission,
-    compress_items,
-    create_hit_batches,
     get_kind,
-    hash_report,
 )
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
-from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
+from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.grouping import can_represent
 from forkhunt.model.work import (
     Analysis,
@@ -62,6 +56,9 @@ from forkhunt.model.work import (
     Statistics,
     VerifyResult,
 )
+
+# The hit class of the scenarios that triage derives from a finding.
+_FORM_CLASS: Final = "forms"
 
 _logger = logging.getLogger(__name__)
 
@@ -159,8 +156,7 @@ class _SubmissionWriter:
         self._hits: dict[str, int] = {}
         self._has_new_occurrence = False
         self._untested_counts: Counter[str] = Counter()
-        # By `HitsOmitted.report_kind`: the reports whose occurrences the unit stands for.
-        self._omitted_reports: dict[ReportKind | None, list[Report]] = {}
+        self._hit_writer = HitWriter(log, state, self._builds)
         self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
         if not self._is_repeated and not covers_lengths(state.applied, submission.required_lengths):
             # A restore can have lost what this run left out as known or sent ahead, so the task runs again.
@@ -170,8 +166,7 @@ class _SubmissionWriter:
         submission, builds = self._submission, self._builds
         statistics = Statistics()
         candidates: Iterable[Reproduction] = ()
-        rerun_start = submission.task.start if isinstance(submission.task, RerunTask) else None
-        details: dict[str, Any] = {"rerun_start": rerun_start}
+        details: dict[str, Any] = {}
         if isinstance(submission.outcome, Failed):
             message = submission.outcome.message[:MAX_MESSAGE_LENGTH]
             failure, task_id = structs.replace(submission.outcome, message=message), submission.task.id
@@ -182,8 +177,7 @@ class _SubmissionWriter:
                     submission.worker,
                     submission.attempt,
                     failure,
-                    rerun_start,
-                    records.CHECK_VERSION,
+                    check_version=records.CHECK_VERSION,
                 )
             )
             return
@@ -193,13 +187,10 @@ class _SubmissionWriter:
                 self._add_exploration(campaign, result)
                 self._add_coverage(campaign, result)
                 statistics, candidates = result.statistics, result.candidates
-            case RerunTask() as task, Explored(result=result):
+            case RerunTask(), Explored(result=result):
                 self._add_duplicates(result.duplicates)
                 self._add_reports(result.reports)
                 statistics, candidates = result.statistics, result.candidates
-                for scenario in submission.outcome.split_scenarios:
-                    self._add_single_rerun(task, scenario)
-                details["rerun_end"] = task.start + len(task.batches)
             case MinimizeTask() as task, Minimized(report=report):
                 self._add_minimized_report(task, report)
             case AnalyzeTask() as task, Analyzed(analysis=analysis) if candidate is not None:
@@ -227,10 +218,10 @@ class _SubmissionWriter:
             details["untested_counts"] = dict(self._untested_counts)
         # Otherwise two build sets would go on rerunning each other's hits. New occurrences soon end.
         if self._has_new_occurrence or not self._is_derived_from_rerun():
-            self._keep_incidental_hits(observations.hit_scenarios)
+            self._hit_writer.keep_unclassified_hits(observations.hit_scenarios)
         elif isinstance(submission.task, AnalyzeTask):
             # Only builds that are not blocked rerun these, and a hit there blocks them. So that ends too.
-            self._keep_incidental_hits(observations.hit_scenarios, is_derived=True)
+            self._hit_writer.keep_unclassified_hits(observations.hit_scenarios, is_derived=True)
         candidates = (*candidates, *observations.candidates)
         cpu_seconds = sum(builds.cpu_seconds.values()) + submission.cpu_seconds + unreported_cpu_seconds
         candidate_ids = tuple(
@@ -253,6 +244,7 @@ class _SubmissionWriter:
                     candidate_ids,
                     work_seconds=submission.work_seconds,
                     setup_seconds=submission.setup_seconds,
+                    unkept_hit_count=self._hit_writer.unkept_count,
                     check_version=records.CHECK_VERSION,
                     **details,
                 )
@@ -264,27 +256,15 @@ class _SubmissionWriter:
             position = self._log.append_payload(reproduction)
             self._count_hits(cause.signature, all(item.signature != cause.signature for item in duplicates))
             self._add_occurrence(cause, reproduction, position, reproduction, self._submission.worker)
-            self._keep_hits([reproduction.scenario])
+            self._hit_writer.keep_hits(cause.signature, _FORM_CLASS, [reproduction.scenario])
         for duplicate in duplicates:
             self._count_hits(duplicate.signature, duplicate.hit_count)
-        # Every release that keeps the bug of an item returns the same variants of its scenario.
-        self._keep_incidental_hits(
-            hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios
-        )
+            self._keep_duplicate_hits(duplicate)
         self._add_reports(recheck.result.reports)
         for scenario in () if self._is_repeated else recheck.regressions:
             self._log.append_record(records.RegressionAdded(self._builds.id, scenario))
         assumed_keys = tuple(key for key in recheck.fix.keys if key in task.accepted_keys)
         return records.FixCheck(task.item, task.origin, recheck.fix, task.culprit, assumed_keys)
-
-    def _add_single_rerun(self, task: RerunTask, scenario: bytes) -> None:
-        if (task_id := reruns.compute_single_task_id(task, scenario)) in self._state.added_ids:
-            return
-        is_submitted = task.batch_kind == "submitted"
-        payload = self._log.append_payload([scenario] if is_submitted else compress_items([scenario]))
-        kind: BatchKind = "submitted" if is_submitted else "hits"
-        single = reruns.create_single_task(task_id, task.build_set, task.origin, kind, payload)
-        self._log.append_record(records.TaskAdded(single))
 
     def _is_derived_from_rerun(self) -> bool:
         task = self._submission.task
@@ -298,61 +278,20 @@ class _SubmissionWriter:
             if self._can_keep_duplicate(finding):
                 position = self._log.append_payload(duplicate.sample)
                 self._log.append_record(records.DuplicateKept(finding, position, self._builds.id))
-        if self._rerun_of is None:
-            self._keep_hits(
-                hit for item in duplicates for hit in item.ambiguous_scenarios + item.tied_scenarios
-            )
+            if self._rerun_of is None:
+                self._keep_duplicate_hits(duplicate)
+
+    def _keep_duplicate_hits(self, duplicate: DuplicateHits) -> None:
+        scenarios = duplicate.ambiguous_scenarios + duplicate.tied_scenarios
+        self._hit_writer.keep_hits(duplicate.signature, duplicate.hit_class, scenarios)
 
     def _add_packed_hits(self, outcome: Explored) -> None:
         for signature, count in outcome.unsampled_counts.items():
             self._count_hits(signature, count)
         if self._rerun_of is None:
-            self._keep_batches(outcome.hit_batches)
-        if outcome.omitted_digests:
-            self._omitted_reports.setdefault(None, [])
-        for report_kind, reports in self._omitted_reports.items():
-            if not isinstance(unit := self._submission.task, ExploreTask):
-                raise RequestError(400, f"a {get_kind(unit)} task cannot omit hits")
-            digests, count = ({}, 0) if report_kind else (outcome.omitted_digests, outcome.omitted_count)
-            count += sum(1 + len(report.other_scenarios) for report in reports)
-            hits = OmittedHits(unit, digests, count, tuple(map(hash_report, reports)))
-            self._log.append_record(records.HitsOmitted(hits, report_kind))
-
-    def _keep_hits(self, scenarios: Iterable[bytes]) -> None:
-        self._keep_batches(create_hit_batches(scenarios))
-
-    def _keep_incidental_hits(self, scenarios: Iterable[bytes], *, is_derived: bool = False) -> None:
-        """Each new executor runs the same ones to fill its caches, and one copy is rerun on all builds."""
-        clients = self._builds.build_set.protocol, sorted(self._builds.build_set.builds)
-        by_id = {compute_id("hit", clients, scenario): scenario for scenario in scenarios}
-        new_ids = [key for key in by_id if key not in self._state.hints.recent_batches]
-        for start in range(0, len(new_ids), MAX_BATCH_LENGTH):
-            ids = tuple(new_ids[start : start + MAX_BATCH_LENGTH])
-            self._keep_batches(create_hit_batches(by_id[key] for key in ids), ids, is_derived=is_derived)
-
-    def _keep_batches(
-        self,
-        batches: Iterable[HitBatch],
-        scenario_ids: tuple[str, ...] = (),
-        report_kind: ReportKind | None = None,
-        *,
-        is_derived: bool = False,
-    ) -> None:
-        for batch in batches:
-            batch_id = compute_id("batch", self._builds.id, batch.data, *filter(None, [report_kind]))
-            if batch_id not in self._state.hints.recent_batches:
-                position = self._log.append_payload(batch.data)
-                self._log.append_record(
-                    records.HitsKept(
-                        self._builds.id,
-                        position,
-                        batch.hit_count,
-                        batch_id,
-                        scenario_ids,
-                        report_kind,
-                        is_derived,
-                    )
-                )
+            self._hit_writer.unkept_count += outcome.omitted_count
+            for batch in outcome.hit_batches:
+                self._hit_writer.keep_batch(batch)
 
     def _add_exploration(self, campaign: CampaignState, result: ExploreResult) -> None:
         self._add_duplicates(result.duplicates)
@@ -392,7 +331,7 @@ class _SubmissionWriter:
             else:
                 self._log.append_record(records.CauseAdded(self._builds.id, cause))
             if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
-                self._keep_hits([analysis.minimized.scenario])
+                self._hit_writer.keep_hits(cause.signature, _FORM_CLASS, [analysis.minimized.scenario])
         else:
             self._count_hits(analysis.cause.signature, 1)
         for finding in self._hits:
@@ -456,7 +395,8 @@ class _SubmissionWriter:
                 is_sample=bool(hit_class),
                 is_from_search=not hit_class and isinstance(self._submission.task, ExploreTask),
             )
-            self._log.append_record(records.TaskAdded(task))
+            # The bound of its class decides whether a sample is kept, as for any duplicate.
+            self._log.append_record(records.TaskAdded(task, is_kept=not hit_class))
         return task_id
 
     def _count_hits(self, signature: str, count: int) -> str:
@@ -465,7 +405,7 @@ class _SubmissionWriter:
         return finding
 
     def _can_keep_duplicate(self, finding: str) -> bool:
-        """Return whether rechecks search around another hit. All hits are rerun in any case."""
+        """Return whether rechecks search around another hit. The other kept hits are only rerun."""
         kept_count = sum(map(len, self._state.reproductions.get(finding, {}).values()))
         return not self._is_repeated and self._rerun_of is None and kept_count < tuning.MAX_KEPT_REPRODUCTIONS
 
@@ -478,19 +418,9 @@ class _SubmissionWriter:
             scenarios = report.other_scenarios if is_stored else (report.scenario, *report.other_scenarios)
             if not is_stored:
                 self._untested_counts[report_records.get_symptom(report)] += len(scenarios)
-            if scenarios:
-                self._keep_occurrences(report, scenarios)
-
-    def _keep_occurrences(self, report: Report, scenarios: Sequence[bytes]) -> None:
-        """Have other builds rerun the `scenarios` of `report`, whatever its minimization or a waiver does."""
-        task, report_kind = self._submission.task, None if report.is_blocking else report.kind
-        if isinstance(task, RerunTask):
-            return  # Its origin keeps them.
-        can_regenerate = isinstance(task, ExploreTask) and self._is_final
-        if can_regenerate and not reruns.has_space_for_hits(self._builds, report_kind):
-            self._omitted_reports.setdefault(report_kind, []).append(report)
-        else:
-            self._keep_batches(create_hit_batches(scenarios), report_kind=report_kind)
+            # They are kept whatever a minimization or a waiver does. Those of a rerun already are.
+            if not isinstance(self._submission.task, RerunTask):
+                self._hit_writer.keep_occurrences(report, scenarios)
 
     def _add_minimized_report(self, task: MinimizeTask, report: Report) -> None:
         if (added := self._builds.reports.get(task.report_id)) and not self._is_repeated:

@@ -37,12 +37,7 @@ def find_awaited_builds(state: CoordinatorState) -> dict[str, BuildState]:
     hints, by_digest_key = state.hints, state.get_activity().by_digest_key
     ids = hints.unsettled_ids.union(
         (builds.id for key in reruns.find_current_keys(state) for builds in by_digest_key[key]),
-        (
-            key
-            for key in hints.grace_seconds
-            if reruns.is_in_grace_period(state, state.builds[key])
-            and reruns.has_tasks(state, state.builds[key])
-        ),
+        (key for key in hints.grace_seconds if reruns.has_tasks(state, state.builds[key])),
     )
     return {key: state.builds[key] for key in ids}
 
@@ -63,7 +58,7 @@ class Shares:
     """
 
     def __init__(self, state: CoordinatorState, fleet: Fleet):
-        self._activity = activity = state.get_activity()
+        activity = state.get_activity()
         self.current_keys = reruns.find_current_keys(state)
         self.open_campaigns: dict[str, list[CampaignState]] = {}
         for campaign in state.campaign_index.list_open():
@@ -126,17 +121,12 @@ class Shares:
         """Return whether `builds` is one of `find_awaited_builds`."""
         return builds.id in self._awaited
 
-    def follows_omission(self, builds: BuildState) -> bool:
-        """Return whether `builds` is the first build set that omitted a hit, or a later one."""
-        first = self._activity.first_omission_position
-        return first is not None and self._activity.positions[builds.id] >= first
-
     def _has_awaited_reruns(self, state: CoordinatorState, builds: BuildState) -> bool:
         """Test whether the blocked `builds` has reruns for which a closed campaign waits."""
         return any(
             reruns.delays_settlement(state, builds, origin)
             for origin in self._awaited.values()
-            if origin.kept_batch_count and not origin.saved and origin.id not in self.open_campaigns
+            if origin.kept_counts and not origin.saved and origin.id not in self.open_campaigns
         )
 
     def add_executors(self, queue: Queue, executor_count: int) -> None:

@@ -7,7 +7,6 @@ and the next reader indexes those again.
 from __future__ import annotations
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
 from typing import TYPE_CHECKING, Final, TypeVar
@@ -39,13 +38,11 @@ class ProtocolEvidence:
     active: dict[str, BuildState] = field(default_factory=dict)
     # The build sets with anything that can affect the verdict of another.
     origins: dict[str, BuildState] = field(default_factory=dict)
-    # The origins with omitted hits.
-    omitting_origins: dict[str, BuildState] = field(default_factory=dict)
+    # The build sets that have kept a scenario, and are active or busy.
+    adding: dict[str, BuildState] = field(default_factory=dict)
     # The build sets with any report.
     reporting: dict[str, BuildState] = field(default_factory=dict)
-    # The sum of `BuildState.kept_batch_count`.
-    kept_batch_count: int = 0
-    # It rises with each change of a series. `change_versions` has each origin's last, in ascending order.
+    # It rises with each change of a segment. `change_versions` has each segment's last, in ascending order.
     version: int = 0
     change_versions: OrderedDict[str, int] = field(default_factory=OrderedDict)
     # The build sets that had no check left at `version`.
@@ -53,8 +50,8 @@ class ProtocolEvidence:
 
 
 @dataclass
-class _OriginCursor:
-    """Up to `version`, a build set has rerun all stored scenarios but those of `open_ids`."""
+class _OpenSegments:
+    """Up to `version`, a build set owes nothing of any segment but those of `open_ids`."""
 
     version: int = 0
     open_ids: dict[str, None] = field(default_factory=dict)
@@ -69,21 +66,27 @@ class ActivityIndex:
         self.positions: dict[str, int] = {}
         self.by_digest_key: defaultdict[str, list[BuildState]] = defaultdict(list)
         self.by_protocol: defaultdict[str, ProtocolEvidence] = defaultdict(ProtocolEvidence)
-        # By series id.
-        self.series_origins: dict[str, BuildState] = {}
-        self.first_omission_position: int | None = None
         # The build sets with a task other than a check, or with an occurrence that is ready to be saved.
         self.busy: dict[str, BuildState] = {}
         # Every build set that has a check to run, and some that have none, in the order of their turns.
         self.backlog: OrderedDict[str, BuildState] = OrderedDict()
         self._changed: dict[str, BuildState] = {}
-        # The kept batches and omitted hits with which each origin was last indexed.
-        self._series_sizes: dict[str, tuple[int, int]] = {}
-        self._cursors: defaultdict[str, _OriginCursor] = defaultdict(_OriginCursor)
+        self._open_segments: defaultdict[str, _OpenSegments] = defaultdict(_OpenSegments)
+        for protocol, regression_set in state.regression_sets.items():
+            for segment_id in regression_set.segments:
+                self.mark_segment_changed(protocol, segment_id)
 
     def mark_changed(self, builds: BuildState) -> None:
         """Have the next `apply_changes` index `builds` again."""
         self._changed[builds.id] = builds
+
+    def mark_segment_changed(self, protocol: str, segment_id: str) -> None:
+        """Have each active build set of `protocol` visit a segment again."""
+        evidence = self.by_protocol[protocol]
+        evidence.change_versions[segment_id] = evidence.version = evidence.version + 1
+        evidence.change_versions.move_to_end(segment_id)
+        self.backlog.update(evidence.checked)
+        evidence.checked.clear()
 
     def apply_changes(self) -> None:
         """Index the build sets that are new or marked."""
@@ -101,35 +104,30 @@ class ActivityIndex:
         return self.by_protocol[builds.build_set.protocol]
 
     def remove_from_backlog(self, builds: BuildState, *, awaits_evidence: bool) -> None:
-        """Record that `builds` has no check. With `awaits_evidence`, any new series brings it back."""
+        """Record that `builds` has no check. With `awaits_evidence`, any new scenario brings it back."""
         self.backlog.pop(builds.id, None)
         if awaits_evidence:
             self.get_evidence(builds).checked[builds.id] = builds
 
-    def find_open_origins(self, builds: BuildState) -> Iterator[BuildState]:
-        """Yield every origin of a stored scenario that `builds` has yet to rerun, and some other origins."""
-        evidence = self.get_evidence(builds)
-        # While the reducer applies a record, `builds` can have batches that `evidence` has yet to count.
-        own_batch_count, _ = self._series_sizes.get(builds.id, (0, 0))
-        if evidence.kept_batch_count - own_batch_count <= builds.rerun_batch_count:
-            self._cursors[builds.id] = _OriginCursor(evidence.version)
-            return
-        cursor, versions = self._cursors[builds.id], evidence.change_versions
-        changed_ids = list(takewhile(lambda key: versions[key] > cursor.version, reversed(versions)))
-        cursor.open_ids.update(dict.fromkeys(reversed(changed_ids)))
-        cursor.open_ids.pop(builds.id, None)
-        cursor.version = evidence.version
-        yield from map(evidence.origins.__getitem__, list(cursor.open_ids))
+    def list_segments_to_visit(self, builds: BuildState) -> list[str]:
+        """Return the id of every segment of which `builds` owes a part, and of some others."""
+        evidence, segments = self.get_evidence(builds), self._open_segments[builds.id]
+        if segments.version < evidence.version:
+            versions = evidence.change_versions
+            changed_ids = list(takewhile(lambda key: versions[key] > segments.version, reversed(versions)))
+            segments.open_ids.update(dict.fromkeys(reversed(changed_ids)))
+            segments.version = evidence.version
+        return list(segments.open_ids)
 
-    def close_origin(self, builds: BuildState, origin: BuildState) -> None:
-        """Record that `builds` has rerun all that `origin` has stored so far."""
-        self._cursors[builds.id].open_ids.pop(origin.id, None)
+    def close_segment(self, builds: BuildState, segment_id: str) -> None:
+        """Record that `builds` owes nothing of a segment until that changes."""
+        self._open_segments[builds.id].open_ids.pop(segment_id, None)
 
     def _index_builds(self, builds: BuildState) -> None:
         evidence = self.get_evidence(builds)
         evidence.checked.pop(builds.id, None)
         if builds.is_retired:
-            for table in (evidence.active, self.backlog, self._cursors):
+            for table in (evidence.active, self.backlog, self._open_segments):
                 table.pop(builds.id, None)
         else:
             evidence.active[builds.id] = builds
@@ -143,21 +141,10 @@ class ActivityIndex:
             evidence.origins[builds.id] = builds
         if builds.reports:
             evidence.reporting[builds.id] = builds
-        batch_count, omitted_count = sizes = builds.kept_batch_count, builds.count_hits("unit")
-        if sizes == (previous := self._series_sizes.get(builds.id, (0, 0))):
-            return
-        self._series_sizes[builds.id] = sizes
-        self.series_origins.update(dict.fromkeys(builds.series, builds))
-        if batch_count != previous[0]:
-            evidence.kept_batch_count += batch_count - previous[0]
-            evidence.change_versions[builds.id] = evidence.version = evidence.version + 1
-            evidence.change_versions.move_to_end(builds.id)
-        if omitted_count:
-            evidence.omitting_origins[builds.id] = builds
-            position, first = self.positions[builds.id], self.first_omission_position
-            self.first_omission_position = position if first is None else min(position, first)
-        self.backlog.update(evidence.checked)
-        evidence.checked.clear()
+        if builds.kept_counts and (builds.id in self.busy or not builds.is_retired):
+            evidence.adding[builds.id] = builds
+        else:
+            evidence.adding.pop(builds.id, None)
 
 
 class CampaignIndex:
@@ -168,6 +155,7 @@ class CampaignIndex:
         self._known_count = 0
         self._open: dict[str, CampaignState] = {}
         self._latest: dict[str, CampaignState] = {}
+        self._last: dict[str, CampaignState] = {}
         self._by_build_set: defaultdict[str, list[CampaignState]] = defaultdict(list)
         self._blocking_kinds: defaultdict[str, set[ReportKind]] = defaultdict(set)
 
@@ -186,6 +174,11 @@ class CampaignIndex:
         self._add_new_campaigns()
         return self._by_build_set[build_set]
 
+    def get_last_campaign(self, build_set: str) -> CampaignState:
+        """Return the campaign on `build_set` that started last."""
+        self._add_new_campaigns()
+        return self._last[build_set]
+
     def get_blocking_kinds(self, protocol: str) -> set[ReportKind]:
         """Return the `blocking_reports` of all campaigns of `protocol`."""
         self._add_new_campaigns()
@@ -198,8 +191,8 @@ class CampaignIndex:
             self._open[campaign.id] = campaign
         else:
             self._open.pop(campaign.id, None)
-        latest = self._latest.get(protocol := campaign.spec.build_set.protocol, campaign)
-        self._latest[protocol] = max(campaign, latest, key=lambda item: item.get_start_order())
+        for table, key in (self._latest, campaign.spec.build_set.protocol), (self._last, campaign.build_set):
+            table[key] = max(campaign, table.get(key, campaign), key=lambda item: item.get_start_order())
 
     def _add_new_campaigns(self) -> None:
         campaigns = _list_new_values(self._state.campaigns, self._known_count)

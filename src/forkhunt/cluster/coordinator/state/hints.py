@@ -2,7 +2,6 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -56,7 +55,9 @@ class SchedulingHints(Struct):
     grace_seconds: dict[str, float] = {}
     # The build sets with a saved form whose merges this coordinator has yet to look for.
     ungrouped_ids: set[str] = set()
-    # By each id in a `HitsKept`, oldest first: the lowest position of its payload.
+    # By build set: the result of `list_full_classes`, and what it depends on.
+    full_classes: dict[str, tuple[object, tuple[str, ...]]] = {}
+    # By `HitsKept.id`, oldest first: the lowest position of its payload.
     recent_batches: OrderedDict[str, Position] = field(default_factory=OrderedDict)
     # Payloads of hits that reruns can skip. No coordinator lists the lowest copy.
     repeated_batches: set[Position] = set()
@@ -68,12 +69,11 @@ class SchedulingHints(Struct):
         """Put a campaign behind all others, so that neither old nor new ones can starve it."""
         self.turns[campaign_id] = self.turn_count = self.turn_count + 1
 
-    def add_batch(self, batch_id: str, scenario_ids: Iterable[str], payload: Position) -> None:
+    def add_batch(self, batch_id: str, payload: Position) -> None:
         """Note a stored batch of hits. Two coordinators can store one result at the same time."""
         lowest, *others = sorted({payload, self.recent_batches.get(batch_id, payload)})
         self.recent_batches[batch_id] = lowest
         self.repeated_batches.update(others)
-        self.recent_batches.update(dict.fromkeys(scenario_ids, lowest))
         while len(self.recent_batches) > tuning.MAX_RECENT_BATCHES:
             self.recent_batches.popitem(last=False)
 

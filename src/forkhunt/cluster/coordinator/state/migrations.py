@@ -2,7 +2,7 @@
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator.state import rechecks, report_records, reruns
+from forkhunt.cluster.coordinator.state import rechecks, regression_set, report_records, reruns
 from forkhunt.cluster.coordinator.state.fix_state import LegacyRecheck
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.streams import Position
@@ -24,6 +24,9 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
         case records.DuplicateKept(build_set=""):
             # Its build set is that of the next completion in `stream`.
             state.unassigned_duplicates.setdefault(stream, []).append(record)
+        case records.HitsOmitted(hits=hits):
+            counts, key = state.builds[hits.unit.build_set].omitted_counts, record.report_kind or ""
+            counts[key] = counts.get(key, 0) + hits.hit_count
         case records.UnitIssued(counts_only_own_work=False):
             _add_counted_work(state, stream, record.task.campaign, record.elapsed_s)
             campaign = state.campaigns[record.task.campaign]
@@ -41,7 +44,7 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
                 state.work_seconds[stream] = state.work_seconds.get(stream, 0.0) + record.work_seconds
             builds = state.builds[record.build_set]
             for duplicate in state.unassigned_duplicates.pop(stream, ()):
-                reruns.keep_batch(builds, "reproduction", stream, duplicate.reproduction)
+                regression_set.keep_batch(state, builds, "reproduction", stream, duplicate.reproduction)
                 rechecks.keep_reproductions(state, duplicate.finding, builds.id, [duplicate.reproduction])
             if record.inconclusive_reasons is not None:
                 _add_legacy_recheck(state, record)
@@ -59,7 +62,7 @@ def _rerun_outdated_report(state: CoordinatorState, stream: int, record: records
     if record.check_version >= records.CHECK_VERSION:
         return
     builds = state.builds[record.build_set]
-    reruns.keep_batch(builds, "outdated_report", stream, record.report)
+    regression_set.keep_batch(state, builds, "outdated_report", stream, record.report)
     task_id = f"rerun-{compute_id('outdated', record.report)}-{builds.id}"
     builds.add_task(
         reruns.create_single_task(task_id, builds.id, builds.id, "outdated_report", record.report)

@@ -13,7 +13,15 @@ from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.check_records import CheckRecord
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.state import findings, rechecks, report_records, reruns, retirement
+from forkhunt.cluster.coordinator.state import (
+    findings,
+    rechecks,
+    regression_set,
+    report_records,
+    rerun_ranges,
+    reruns,
+    retirement,
+)
 from forkhunt.cluster.coordinator.state.checks import apply_check_record
 from forkhunt.cluster.coordinator.state.corpus import evict_generations
 from forkhunt.cluster.coordinator.state.coverage import apply_coverage
@@ -21,6 +29,7 @@ from forkhunt.cluster.coordinator.state.decision_records import apply_decision
 from forkhunt.cluster.coordinator.state.hints import Queue
 from forkhunt.cluster.coordinator.state.migrations import apply_legacy_record, is_outdated_check
 from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
+from forkhunt.cluster.coordinator.state.segments import RegressionSet
 from forkhunt.cluster.coordinator.state.state import (
     FIRED_FAULTS_KEY,
     BuildState,
@@ -91,12 +100,14 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             if record.id not in state.campaigns:
                 state.hints.queue_campaign(record.id)
             known_kinds = state.campaign_index.get_blocking_kinds(record.spec.build_set.protocol)
-            has_new_kind = not known_kinds.issuperset(record.spec.gate.blocking_reports)
+            new_kinds = set(record.spec.gate.blocking_reports) - known_kinds
             _start_campaign(state, record)
             for task in record.tasks:
-                _add_stored_task(state, stream, task)
-            for builds in state.builds.values() if has_new_kind else ():
-                report_records.keep_blocking_reports(state, builds)
+                _add_stored_task(state, task)
+            if new_kinds:
+                regression_set.require_report_kinds(state, record.spec.build_set.protocol, new_kinds)
+                for builds in state.builds.values():
+                    report_records.keep_blocking_reports(state, builds)
         case records.CampaignClosed():
             campaign = state.campaigns[record.campaign]
             campaign.closes[record.reason] = max(campaign.closes.get(record.reason, 0), record.resume_count)
@@ -119,10 +130,12 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             _issue_unit(state, stream, record)
             state.hints.queue_campaign(record.task.campaign)
         case records.TaskAdded():
-            _add_stored_task(state, stream, record.task)
+            _keep_task_scenario(state, stream, record)
+            _add_stored_task(state, record.task)
         case records.TaskCompleted():
             _complete_task(state, record)
-            builds, is_check = state.builds[record.build_set], bool(record.rechecked or record.rerun_end)
+            builds = state.builds[record.build_set]
+            is_check = bool(record.rechecked) or reruns.is_rerun_id(record.task)
             state.hints.add_cpu_seconds(Queue(builds.id, is_check and bool(builds.saved)), record.cpu_seconds)
             _update_unsettled_ids(state, builds)
         case records.TaskFailed():
@@ -155,10 +168,8 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             rechecks.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
         case records.HitsKept():
             if record.id:
-                state.hints.add_batch(record.id, record.scenario_ids, record.scenarios)
-            report_records.add_hits(state, position, record)
-        case records.HitsOmitted():
-            report_records.add_hits(state, position, record)
+                state.hints.add_batch(record.id, record.scenarios)
+            regression_set.add_hits(state, stream, record)
         case records.CandidateUnreproduced():
             messages = state.builds[record.build_set].unreproduced
             messages[record.task] = min(record.message, messages.get(record.task, record.message))
@@ -186,6 +197,8 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         campaign.restored_sequence_number, record.restored_sequence_number
     )
     campaign.releases.update(record.releases)
+    campaign.clean_keys.update(record.clean_keys)
+    campaign.initial_evidence_count = max(campaign.initial_evidence_count, record.initial_evidence_count)
     campaign.request_ids.update(filter(None, [record.request_id]))
     state.campaign_index.update_campaign(campaign)
     derived_id = record.spec.get_id()
@@ -196,6 +209,7 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         build_set = record.spec.build_set
         builds = BuildState(record.build_set, build_set, build_set.get_digest_key())
         state.builds[builds.id] = builds
+        state.regression_sets.setdefault(build_set.protocol, RegressionSet())
         rechecks.update_rechecks(state, [builds], state.reproductions)
     retirement.update_retirement(state, state.builds[record.build_set])
 
@@ -205,9 +219,9 @@ def _update_unsettled_ids(
 ) -> None:
     if builds.is_retired:
         state.hints.unsettled_ids.discard(builds.id)
-    if builds.id not in state.hints.unsettled_ids or any(builds.tasks.values()):
+    if builds.id not in state.hints.unsettled_ids:
         return
-    if builds.saved or not reruns.has_tasks(state, builds):
+    if (builds.saved and not any(builds.tasks.values())) or not reruns.has_tasks(state, builds):
         state.hints.unsettled_ids.remove(builds.id)
         if has_grace_period and not builds.saved:
             state.hints.grace_seconds[builds.id] = tuning.SETTLEMENT_GRACE_S
@@ -225,6 +239,7 @@ def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> No
         campaign.active_until = len(state.campaigns)
     campaign.close_reason = min(reasons, default=None)
     state.campaign_index.update_campaign(campaign)
+    retirement.update_retirement(state, state.builds[campaign.build_set])
 
 
 def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -> None:
@@ -236,19 +251,23 @@ def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -
         builds.retried_attempts.update(record.attempts)
         for task_id, failures in list(builds.failures.items()):
             failures[:] = [item for item in failures if item.attempt not in builds.retried_attempts]
-            if len(failures) < tuning.MAX_ATTEMPTS and (task := builds.quarantined.pop(task_id, None)):
-                if not reruns.is_chunk_task(task):
+            if not _needs_quarantine(task_id, failures) and (task := builds.quarantined.pop(task_id, None)):
+                if not rerun_ranges.parse_task_id(task_id):
                     builds.add_task(task)
                 if isinstance(task, ExploreTask):
                     state.campaigns[task.campaign].quarantined_unit_count -= 1
 
 
-def _add_stored_task(state: CoordinatorState, stream: int, task: Task) -> None:
-    builds = state.builds[task.build_set]
+def _keep_task_scenario(state: CoordinatorState, stream: int, record: records.TaskAdded) -> None:
+    task, builds = record.task, state.builds[record.task.build_set]
     if isinstance(task, ScenarioTask):
-        reruns.keep_batch(builds, "submitted", stream, task.scenarios)
-    elif isinstance(task, AnalyzeTask) and task.rerun_of is None:
-        reruns.keep_batch(builds, "reproduction", stream, task.candidate)
+        regression_set.keep_batch(state, builds, "submitted", stream, task.scenarios)
+    elif isinstance(task, AnalyzeTask) and task.rerun_of is None and record.is_kept:
+        regression_set.keep_batch(state, builds, "reproduction", stream, task.candidate)
+
+
+def _add_stored_task(state: CoordinatorState, task: Task) -> None:
+    builds = state.builds[task.build_set]
     if isinstance(task, AuditTask) and task.id == compute_id("audit", task.sample):
         builds.add_task(task)  # No other record has its id, which would take memory for ever.
     elif task.id not in state.added_ids:
@@ -291,8 +310,8 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     for symptom, count in record.untested_counts.items():
         builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count
     task = reruns.find_task(state, builds, record.task)
-    if reruns.is_chunk_task(task) and not reruns.complete_rerun(state, builds, task, record.rerun_end):
-        task = None
+    if task and (rerun_range := rerun_ranges.parse_task_id(task.id)):
+        reruns.complete_range(builds, rerun_range)
     is_new_cause = any(finding not in builds.hits for finding in record.hits)
     _count_hits(state, builds, record, is_repeated=task is None)
     if record.rechecked and not rechecks.complete_recheck(state, builds, record):
@@ -300,17 +319,17 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
     if task is None:
         return
     own_seconds = max(0.0, record.cpu_seconds - sum(record.stage_cpu_seconds.values()))
-    task_kind = reruns.REGENERATION_KIND if reruns.is_regeneration(task) else get_kind(task)
-    for kind, seconds in {task_kind: own_seconds, **record.stage_cpu_seconds}.items():
+    for kind, seconds in {get_kind(task): own_seconds, **record.stage_cpu_seconds}.items():
         builds.cpu_seconds[kind] = builds.cpu_seconds.get(kind, 0.0) + seconds
     builds.over_budget_fork_count += record.statistics.over_budget_fork_count
     builds.dropped_hit_count += record.dropped_hit_count
+    regression_set.get_regression_set(state, builds).unkept_count += record.unkept_hit_count
     builds.triage_work_seconds += record.work_seconds if isinstance(task, TRIAGE_TASK_TYPES) else 0.0
     match task:
         case AuditTask(campaign=str(campaign_id)):
             state.campaigns[campaign_id].work_seconds += record.work_seconds
         case RerunTask():
-            builds.completed_rerun_count += 1
+            builds.completed_rerun_count += task.part_count
         case ExploreTask() | ScenarioTask():
             campaign = state.campaigns[task.campaign]
             campaign.feature_count = state.count_features(campaign)
@@ -336,7 +355,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
 def _count_hits(
     state: CoordinatorState, builds: BuildState, record: records.TaskCompleted, *, is_repeated: bool
 ) -> None:
-    """Count the most hits of any completion of a task. They differ if its chunk or the known causes grew."""
+    """Count the most hits of any completion of a task. They differ if the known causes grew."""
     hits = record.hits
     # The units of blocked builds are too many to remember, and each pins its inputs.
     if hits and not (builds.saved and record.task.startswith("unit-")):
@@ -395,15 +414,20 @@ def _fail_task(state: CoordinatorState, record: records.TaskFailed) -> None:
     task = reruns.find_task(state, builds, record.task)
     if task is None or record.attempt in builds.retried_attempts:
         return
-    if isinstance(task, RerunTask) and record.rerun_start not in (None, task.start):
-        return  # A concurrent completion would have removed this failure, had it been applied later.
     failures = builds.failures.setdefault(task.id, [])
     if all(failure.attempt != record.attempt for failure in failures):
         bisect.insort(failures, record, key=lambda failure: failure.attempt)
-    if len(failures) >= tuning.MAX_ATTEMPTS and task.id not in builds.quarantined:
+    if _needs_quarantine(task.id, failures) and task.id not in builds.quarantined:
         builds.quarantined[task.id] = builds.get_tasks(type(task)).pop(task.id, task)
         if isinstance(task, ExploreTask):
             state.campaigns[task.campaign].quarantined_unit_count += 1
+
+
+def _needs_quarantine(task_id: str, failures: list[records.TaskFailed]) -> bool:
+    """A range of several scenarios is split instead, unless the builds cannot be loaded."""
+    if (rerun_range := rerun_ranges.parse_task_id(task_id)) and rerun_range.end - rerun_range.start > 1:
+        failures = [item for item in failures if item.failure.is_build_error]
+    return len(failures) >= tuning.MAX_ATTEMPTS
 
 
 def _extend_feed(

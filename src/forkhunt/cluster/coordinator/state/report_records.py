@@ -3,12 +3,11 @@
 from msgspec import structs
 
 from forkhunt.cluster.api import compute_id
-from forkhunt.cluster.coordinator.state import rechecks, reruns
+from forkhunt.cluster.coordinator.state import rechecks, regression_set
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
-from forkhunt.cluster.records import HitsKept, HitsOmitted, ReportAdded, ReportMinimized
+from forkhunt.cluster.records import ReportAdded, ReportMinimized
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import (
-    BatchKind,
     MinimizeTask,
 )
 from forkhunt.model.finding import KnownReport, Report
@@ -22,11 +21,13 @@ def get_symptom(report: Report | KnownReport | ReportAdded) -> str:
 def add_report(state: CoordinatorState, position: Position, record: ReportAdded) -> None:
     """List the report of `record`. A blocking one gets a minimize task."""
     builds = state.builds[record.build_set]
-    if record.is_kept and (record.is_blocking or not record.fingerprint):
-        reruns.keep_batch(builds, "report", position[0], record.report)
-    elif record.is_kept or not record.fingerprint:
-        # Earlier releases also cleared `is_kept` for scenarios that no other build set has.
-        builds.unkept_reports.add((record.kind, record.is_blocking, record.report, record.id))
+    # Earlier releases also cleared `is_kept` for scenarios that no other build set has.
+    if record.is_kept or not record.fingerprint:
+        is_required = record.is_blocking or (record.is_kept and not record.fingerprint)
+        report_kind = None if is_required else record.kind
+        regression_set.keep_batch(state, builds, "report", position[0], record.report, 1, report_kind)
+        if not is_required:
+            builds.untested_reports.add((record.kind, record.report, record.id))
     rechecks.record_affected_builds(state, record.fingerprint or record.id, builds)
     listed = builds.reports.get(record.id)
     if listed is None:
@@ -38,36 +39,18 @@ def add_report(state: CoordinatorState, position: Position, record: ReportAdded)
             if variant.id not in builds.reports:
                 _list_report(builds, variant)
         builds.reports[record.id] = min(listed, record, key=lambda item: (item.is_variant, item.report))
-    if (record.kind, record.is_blocking, record.report, record.id) in builds.unkept_reports:
+    if (record.kind, record.report, record.id) in builds.untested_reports:
         keep_blocking_reports(state, builds)
     state.report_cache.clear()
 
 
-def add_hits(state: CoordinatorState, position: Position, record: HitsKept | HitsOmitted) -> None:
-    """Keep the scenarios of `record`, which can be occurrences of reports, for other build sets."""
-    builds = state.builds[record.build_set if isinstance(record, HitsKept) else record.hits.unit.build_set]
-    inactive_count = len(builds.inactive_series)
-    if isinstance(record, HitsKept):
-        kind: BatchKind = "derived_hits" if record.is_derived else "hits"
-        reruns.keep_batch(builds, kind, position[0], record.scenarios, record.hit_count, record.report_kind)
-    else:
-        reruns.keep_batch(builds, "unit", position[0], position, record.hits.hit_count, record.report_kind)
-    if len(builds.inactive_series) > inactive_count:
-        keep_blocking_reports(state, builds)
-
-
 def keep_blocking_reports(state: CoordinatorState, builds: BuildState) -> None:
-    """Have other builds rerun the reports of `builds` that block in any campaign of their protocol."""
+    """Have other builds recheck the reports of `builds` that block in any campaign of their protocol."""
     kinds = state.campaign_index.get_blocking_kinds(builds.build_set.protocol)
-    state.mark_changed(builds)
-    reruns.activate_series(builds, kinds)
-    for kind, is_blocking, payload, report_id in sorted(builds.unkept_reports):
-        if is_blocking or kind in kinds:
-            builds.unkept_reports.remove((kind, is_blocking, payload, report_id))
-            # Coordinators get here in different orders, so each report is a series of its own.
-            reruns.keep_batch(builds, "report", f"payload {payload[1]}", payload)
-            if not is_blocking:  # It gets no minimized form.
-                rechecks.keep_reproductions(state, report_id, builds.id, [payload])
+    for kind, payload, report_id in sorted(item for item in builds.untested_reports if item[0] in kinds):
+        builds.untested_reports.remove((kind, payload, report_id))
+        # It gets no minimized form.
+        rechecks.keep_reproductions(state, report_id, builds.id, [payload])
 
 
 def get_minimize_task_id(record: ReportAdded) -> str:

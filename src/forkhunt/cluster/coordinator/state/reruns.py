@@ -1,112 +1,30 @@
-"""The kept scenarios, and the reruns of them that each build set owes (journal/decisions/gate-evidence.md).
+"""What each build set owes of its protocol's regression set (journal/decisions/regression-set.md)."""
 
-A series only grows, in the order of one stream, so all coordinators divide it into the same chunks. A
-chunk is one task on every other build set. Such tasks are derived from cursors, and never stored.
-A chunk that has failed is replaced by one stored task for each scenario, so that a bad one costs only itself.
-"""
-
-from collections.abc import Collection, Container, Iterable, Iterator
-from itertools import chain, filterfalse
-from typing import Final, NamedTuple, TypeGuard, get_args
+import math
+from collections.abc import Collection, Iterable, Iterator
+from itertools import chain
+from typing import Final, NamedTuple
 
 from forkhunt.cluster.api import Decision, compute_id
-from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.state import rerun_ranges
 from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS
-from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState, RerunCursor, Series
+from forkhunt.cluster.coordinator.state.regression_set import get_regression_set, is_required
+from forkhunt.cluster.coordinator.state.rerun_ranges import RangeSize, RerunRange
+from forkhunt.cluster.coordinator.state.seeds import IntervalSet
+from forkhunt.cluster.coordinator.state.segments import Segment
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import HIT_KINDS, MAX_BATCH_LENGTH, BatchKind, RecheckTask, RerunTask, Task
-from forkhunt.model.finding import ReportKind
+from forkhunt.cluster.tasks import HIT_KINDS, BatchKind, RecheckTask, RerunTask, Task, get_kind
 
-# The key of `BuildState.cpu_seconds` for reruns of omitted hits.
-REGENERATION_KIND: Final = "regenerate"
-_STORED_KINDS: Final = frozenset(get_args(BatchKind)) - {"unit"}
-# Each such batch has its own task: a report runs with shadows, and a submitted scenario can end a worker.
-_SEPARATE_KINDS: Final = frozenset(("submitted", "report"))
+_FULL_SIZE: Final = RangeSize()
 
 
-class Regeneration(NamedTuple):
-    """The `open_count` units of `origin` whose omitted hits a build set has yet to rerun.
+class Omission(NamedTuple):
+    """Hits that no build set can rerun. A `waiver` of `subject` holds for all build sets."""
 
-    `failed_ids` are the quarantined tasks among them. A `waiver` of `subject` holds for all build sets.
-    """
-
-    origin: BuildState
-    open_count: int
-    failed_ids: list[str]
+    hit_count: int
     subject: str
     waiver: Decision | None
-
-    @property
-    def is_abandoned(self) -> bool:
-        """Whether no further unit is to run."""
-        return self.waiver is not None or len(self.failed_ids) >= tuning.MAX_FAILED_REGENERATIONS
-
-
-class _OpenChunks:
-    """The indexes of the chunks that `builds` has yet to run. Length and membership take constant time."""
-
-    def __init__(self, builds: BuildState, series_id: str, series: Series):
-        cursor = builds.rerun_cursors.get(series_id) or RerunCursor()
-        self._offsets = cursor.offsets
-        self._rest = range(cursor.next_chunk, series.count_chunks())
-        # `complete_rerun` keeps the offset of a finished chunk only at the highest index.
-        last = cursor.next_chunk - 1
-        is_finished = last in cursor.offsets and cursor.offsets[last] == len(series.get_chunk(last))
-        self._finished = {last} if is_finished else set()
-
-    def __len__(self) -> int:
-        return len(self._offsets) - len(self._finished) + len(self._rest)
-
-    def __contains__(self, index: int) -> bool:
-        return index in self._rest or (index in self._offsets and index not in self._finished)
-
-    def __iter__(self) -> Iterator[int]:
-        return chain(filterfalse(self._finished.__contains__, self._offsets), self._rest)
-
-
-def keep_batch(
-    origin: BuildState,
-    kind: BatchKind,
-    stream: int | str,
-    payload: Position,
-    length: int = 1,
-    report_kind: ReportKind | None = None,
-) -> None:
-    """Add the `length` scenarios at `payload`, which a record of `stream` names.
-
-    A repeated record adds them again: which copy is the first differs between coordinators. A series with a
-    `report_kind` is not rerun before `activate_series`.
-    """
-    series_id = compute_id("series", origin.id, kind, stream, payload[0], *filter(None, [report_kind]))
-    is_active = report_kind is None or series_id in origin.series
-    table = origin.series if is_active else origin.inactive_series
-    series = table.setdefault(series_id, Series(kind, payload[0], report_kind=report_kind))
-    series.length += length
-    if kind == "unit":
-        series.unit_indexes.append_index(payload[1])
-        return
-    weight = MAX_BATCH_LENGTH if kind in _SEPARATE_KINDS else length
-    if not series.chunks or series.last_chunk_weight + weight > MAX_BATCH_LENGTH:
-        series.chunks.append([])
-        series.last_chunk_weight = 0
-    series.chunks[-1].append(payload[1])
-    series.last_chunk_weight += weight
-    origin.kept_batch_count += is_active
-
-
-def activate_series(origin: BuildState, report_kinds: Container[ReportKind | None]) -> None:
-    """Have other build sets rerun the series of `origin` that have one of `report_kinds`."""
-    for series_id, series in list(origin.inactive_series.items()):
-        if series.report_kind in report_kinds:
-            origin.series[series_id] = origin.inactive_series.pop(series_id)
-            origin.kept_batch_count += sum(map(len, series.chunks))
-
-
-def has_space_for_hits(origin: BuildState, report_kind: ReportKind | None) -> bool:
-    """Test whether `origin` can store further scenarios of units. Inactive ones never displace others."""
-    inactive = origin.inactive_series.values() if report_kind else ()
-    inactive_count = sum(series.length for series in inactive if series.kind == "hits")
-    return origin.count_hits("hits") + inactive_count < tuning.MAX_KEPT_HITS
 
 
 def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:
@@ -115,48 +33,64 @@ def find_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildS
     return (origin for origin in origins if origin is not builds)
 
 
-def _find_open_origins(state: CoordinatorState, builds: BuildState) -> Iterator[BuildState]:
-    """Yield the build sets with a stored scenario that `builds` owes."""
-    if builds.is_retired:
-        return
-    activity, kinds = state.get_activity(), _get_owed_kinds(state, builds)
-    # `kinds` never grows, so an origin stays closed until it changes.
-    for origin in activity.find_open_origins(builds):
-        if count_open_chunks(builds, origin, kinds):
-            yield origin
+def owes_checks(state: CoordinatorState, builds: BuildState) -> bool:
+    """Test whether `builds` gets rechecks and reruns. None can change the verdict of blocked builds."""
+    return not (builds.is_retired or (builds.is_stopped and is_blocked(state, builds)))
+
+
+def _find_open_segments(state: CoordinatorState, builds: BuildState) -> Iterator[tuple[str, Segment]]:
+    """Yield the segments with a scenario that `builds` has yet to run, each with its id."""
+    segments, activity = get_regression_set(state, builds).segments, state.get_activity()
+    saved = [other.saved for other in state.get_equivalent_builds(builds.id) if other.saved]
+    for segment_id in activity.list_segments_to_visit(builds):
+        segment, completed = segments[segment_id], builds.rerun_cursor.get(segment_id)
+        # Blocked builds skip the hits of their own findings. Two of them would also derive further hits from
+        # each other's for ever.
+        is_known = saved and (segment.kind == "derived_hits" or any(segment.finding in ids for ids in saved))
+        is_completed = completed and completed.has_interval(0, segment.length)
+        if is_known or is_completed or segment.origin == builds.id or not is_required(state, segment):
+            activity.close_segment(builds, segment_id)
         else:
-            activity.close_origin(builds, origin)
+            yield segment_id, segment
+
+
+def _count_open_scenarios(state: CoordinatorState, builds: BuildState) -> Iterator[tuple[Segment, int]]:
+    """Yield each segment with scenarios that are neither completed nor quarantined, and their number."""
+    if not owes_checks(state, builds):
+        return
+    quarantined = rerun_ranges.group_ranges(builds.quarantined)
+    for segment_id, segment in _find_open_segments(state, builds):
+        count = segment.length
+        if segment_id in builds.rerun_cursor or segment_id in quarantined:
+            covered = rerun_ranges.get_covered(builds, segment_id, quarantined.get(segment_id, ()))
+            count = sum(map(len, covered.list_gaps(count)))
+        if count:
+            yield segment, count
+
+
+def count_open_scenarios(state: CoordinatorState, builds: BuildState) -> int:
+    """Return how many scenarios of the regression set `builds` is still to run."""
+    return sum(count for _, count in _count_open_scenarios(state, builds))
 
 
 def find_reruns(
-    state: CoordinatorState, builds: BuildState, leased_ids: Container[str] = ()
-) -> Iterator[RerunTask | None]:
-    """Yield the unquarantined reruns of stored scenarios that `builds` owes, or None for a leased one."""
+    state: CoordinatorState,
+    builds: BuildState,
+    leased_ids: Collection[str] = (),
+    size: RangeSize = _FULL_SIZE,
+) -> Iterator[RerunTask]:
+    """Yield the reruns that `builds` owes, without those in quarantine and the scenarios of `leased_ids`."""
+    if not owes_checks(state, builds):
+        return
     for task_id, task in builds.get_tasks(RerunTask).items():
-        yield task if isinstance(task, RerunTask) and task_id not in leased_ids else None
-    kinds = _get_owed_kinds(state, builds)
-    for origin in _find_open_origins(state, builds):
-        for series_id, series in origin.series.items():
-            if series.kind in kinds:
-                yield from _find_open_tasks(builds, origin, series_id, leased_ids)
-
-
-def list_regenerations(state: CoordinatorState, builds: BuildState) -> list[Regeneration]:
-    """Return the omitted hits that `builds` owes. Blocked builds owe none: no rerun changes their verdict."""
-    omitting = state.get_activity().get_evidence(builds).omitting_origins.values()
-    origins = [origin for origin in omitting if origin is not builds]
-    if not origins or builds.is_retired or is_blocked(state, builds):
-        return []
-    failed = list(filter(is_regeneration, builds.quarantined.values()))
-    regenerations = []
-    for origin in origins:
-        if open_count := count_open_chunks(builds, origin, ["unit"]):
-            # The subject depends on the count, so that a waiver does not cover later hits.
-            subject = compute_id("omitted", origin.id, origin.count_hits("unit"))
-            waiver = find_shared_waiver(state, subject)
-            failed_ids = sorted(task.id for task in failed if task.origin == origin.id)
-            regenerations.append(Regeneration(origin, open_count, failed_ids, subject, waiver))
-    return regenerations
+        if isinstance(task, RerunTask) and task_id not in leased_ids:
+            yield task
+    unavailable = rerun_ranges.group_ranges(chain(leased_ids, builds.quarantined))
+    failed = rerun_ranges.group_ranges(builds.failures)
+    for key, segment in _find_open_segments(state, builds):
+        ranges = unavailable.get(key, ()), failed.get(key, ())
+        for item in rerun_ranges.list_open_ranges(builds, key, segment, *ranges, size):
+            yield rerun_ranges.create_task(builds, segment, item)
 
 
 def find_shared_waiver(state: CoordinatorState, subject: str) -> Decision | None:
@@ -165,23 +99,15 @@ def find_shared_waiver(state: CoordinatorState, subject: str) -> Decision | None
     return min(waivers, key=lambda item: item.id, default=None)
 
 
-def estimate_regeneration_seconds(state: CoordinatorState, builds: BuildState, origin: BuildState) -> float:
-    """Return the CPU seconds of one rerun of a unit of `origin`: as measured, or else those of the unit."""
-    if builds.completed_regeneration_count:
-        return builds.cpu_seconds[REGENERATION_KIND] / builds.completed_regeneration_count
-    campaigns = state.campaign_index.list_campaigns(origin.id)
-    unit_count = sum(campaign.completed_unit_count for campaign in campaigns)
-    return sum(campaign.unit_cpu_seconds for campaign in campaigns) / max(1, unit_count)
-
-
-def find_regeneration_tasks(
-    state: CoordinatorState, builds: BuildState, leased_ids: Container[str]
-) -> Iterator[RerunTask]:
-    """Yield the reruns of omitted hits that `builds` is to run."""
-    for regeneration in list_regenerations(state, builds):
-        for series_id, series in regeneration.origin.series.items():
-            if series.kind == "unit" and not regeneration.is_abandoned:
-                yield from filter(None, _find_open_tasks(builds, regeneration.origin, series_id, leased_ids))
+def find_omission(state: CoordinatorState, origin: BuildState) -> Omission | None:
+    """Return the hits of `origin` that an earlier release did not store, if any can forbid `clean`."""
+    if not origin.omitted_counts:
+        return None
+    blocking_kinds = state.campaign_index.get_blocking_kinds(origin.build_set.protocol)
+    count = sum(origin.omitted_counts.get(key, 0) for key in ("", *blocking_kinds))
+    # The stored waivers have this subject.
+    subject = compute_id("omitted", origin.id, count)
+    return Omission(count, subject, find_shared_waiver(state, subject)) if count else None
 
 
 def is_rerun_id(task_id: str) -> bool:
@@ -189,97 +115,53 @@ def is_rerun_id(task_id: str) -> bool:
     return task_id.startswith("rerun-")
 
 
-def is_chunk_task(task: Task | None) -> TypeGuard[RerunTask]:
-    """Return whether `task` is a rerun that is derived from a cursor, and not stored."""
-    return isinstance(task, RerunTask) and bool(task.series)
-
-
-def compute_single_task_id(chunk_task: RerunTask, scenario: bytes) -> str:
-    """Return the id of the stored task for `scenario` of `chunk_task`."""
-    key = compute_id("scenario", chunk_task.origin, chunk_task.batch_kind == "submitted", scenario)
-    return f"rerun-{key}-{chunk_task.build_set}"
-
-
 def create_single_task(
     task_id: str, build_set: str, origin: str, kind: BatchKind, payload: Position
 ) -> RerunTask:
-    """Return a rerun of the one scenario at `payload`, which belongs to no series."""
-    return RerunTask(
-        id=task_id,
-        build_set=build_set,
-        origin=origin,
-        batch_kind=kind,
-        series="",
-        chunk=0,
-        start=0,
-        batches=(payload,),
-    )
-
-
-def is_regeneration(task: Task) -> TypeGuard[RerunTask]:
-    """Return whether `task` reruns omitted hits."""
-    return isinstance(task, RerunTask) and task.batch_kind == "unit"
+    """Return a rerun of the payload at `payload`, which is stored as a task of its own."""
+    return RerunTask(id=task_id, build_set=build_set, origin=origin, batch_kind=kind, batches=(payload,))
 
 
 def count_tasks(state: CoordinatorState, builds: BuildState) -> dict[str, int]:
-    """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine."""
-    if builds.is_retired:
-        return {kind: len(tasks) for kind, tasks in builds.tasks.items() if tasks and kind not in CHECK_KINDS}
-    origins, kinds = _find_open_origins(state, builds), _get_owed_kinds(state, builds)
-    rerun_count = sum(count_open_chunks(builds, origin, kinds) for origin in origins)
-    rerun_count -= sum(
-        is_chunk_task(task) and task.batch_kind in kinds for task in builds.quarantined.values()
-    )
-    rerun_count += len(builds.get_tasks(RerunTask))
-    regenerations = (item for item in list_regenerations(state, builds) if not item.is_abandoned)
-    rerun_count += sum(item.open_count - len(item.failed_ids) for item in regenerations)
-    counts = {kind: len(tasks) for kind, tasks in builds.tasks.items()} | {"rerun": rerun_count}
-    return {kind: count for kind, count in counts.items() if count}
+    """Return the numbers of unfinished tasks of `builds` by kind, without those in quarantine.
 
-
-def is_in_grace_period(state: CoordinatorState, builds: BuildState) -> bool:
-    """Test whether `builds` has just settled, and owes no regenerations that would outlast its grace period.
-
-    No running task is cut short, so those would keep a full share long after the period has ended.
+    Reruns count as they would run on one executor.
     """
-    if builds.id not in state.hints.grace_seconds or builds.is_retired:
-        return False
-    regeneration_seconds = sum(
-        item.open_count * estimate_regeneration_seconds(state, builds, item.origin)
-        for item in list_regenerations(state, builds)
-        if not item.waiver
+    counts = {kind: len(tasks) for kind, tasks in builds.tasks.items()}
+    counts["rerun"] = counts.get("rerun", 0) + sum(
+        math.ceil(count / rerun_ranges.get_part_length(segment, _FULL_SIZE))
+        for segment, count in _count_open_scenarios(state, builds)
     )
-    return regeneration_seconds <= tuning.SETTLEMENT_GRACE_S
+    excluded_kinds = () if owes_checks(state, builds) else CHECK_KINDS
+    return {kind: count for kind, count in counts.items() if count and kind not in excluded_kinds}
 
 
 def has_tasks(state: CoordinatorState, builds: BuildState) -> bool:
     """Return whether `count_tasks` has any, without counting them all."""
-    return (
-        any(builds.tasks.values())
-        or any(find_reruns(state, builds))
-        or any(find_regeneration_tasks(state, builds, ()))
+    excluded_kinds = () if owes_checks(state, builds) else CHECK_KINDS
+    return any(tasks for kind, tasks in builds.tasks.items() if kind not in excluded_kinds) or any(
+        _count_open_scenarios(state, builds)
     )
+
+
+def has_useful_tasks(state: CoordinatorState, builds: BuildState, current_keys: Collection[str]) -> bool:
+    """As `has_tasks`, but without the reruns of superseded builds, which no worker gets."""
+    if not is_superseded(state, builds, current_keys):
+        return has_tasks(state, builds)
+    excluded_kinds = {get_kind(RerunTask)} if owes_checks(state, builds) else CHECK_KINDS
+    return any(tasks for kind, tasks in builds.tasks.items() if kind not in excluded_kinds)
 
 
 def select_builds_with_checks(state: CoordinatorState, ids: Iterable[str]) -> Iterator[BuildState]:
-    """Yield the build sets of `ids` that have a check to run. The others leave `ActivityIndex.backlog`."""
+    """Yield the build sets of `ids` that have a task to run. The others leave `ActivityIndex.backlog`."""
     activity, current_keys = state.get_activity(), find_current_keys(state)
     for builds in map(state.builds.__getitem__, ids):
-        # Only a record that names superseded builds gives them work again.
-        owes_reruns = not is_superseded(state, builds, current_keys)
-        if has_tasks(state, builds) if owes_reruns else builds.get_tasks(RecheckTask):
+        if has_useful_tasks(state, builds, current_keys):
             yield builds
         else:
+            # Only a record that names superseded builds gives them work again.
+            owes_reruns = owes_checks(state, builds) and not is_superseded(state, builds, current_keys)
             activity.remove_from_backlog(builds, awaits_evidence=owes_reruns)
-
-
-def count_open_chunks(builds: BuildState, origin: BuildState, kinds: Collection[BatchKind]) -> int:
-    """Return how many chunks of `origin` that have one of `kinds` are yet to run on `builds`."""
-    return sum(
-        len(_OpenChunks(builds, series_id, series))
-        for series_id, series in origin.series.items()
-        if series.kind in kinds
-    )
 
 
 def delays_settlement(state: CoordinatorState, builds: BuildState, origin: BuildState) -> bool:
@@ -287,69 +169,50 @@ def delays_settlement(state: CoordinatorState, builds: BuildState, origin: Build
 
     What such a rerun finds is then tested on `origin`, and can change its verdict.
     """
-    if builds is origin or builds.is_retired or builds.build_set.protocol != origin.build_set.protocol:
+    if builds is origin or builds.build_set.protocol != origin.build_set.protocol:
         return False
     tasks = chain(builds.get_tasks(RerunTask).values(), builds.get_tasks(RecheckTask).values())
-    kinds = _get_owed_kinds(state, builds)
     has_rerun = any(
         isinstance(task, RerunTask | RecheckTask) and task.origin == origin.id for task in tasks
-    ) or any(
-        any(_find_open_tasks(builds, origin, series_id, ()))
-        for series_id, series in origin.series.items()
-        if series.kind in kinds
-    )
-    return has_rerun and not (
-        is_blocked(state, origin) or is_superseded(state, builds, find_current_keys(state))
+    ) or any(segment.origin == origin.id for segment, _ in _count_open_scenarios(state, builds))
+    return (
+        has_rerun
+        and owes_checks(state, builds)
+        and not (is_blocked(state, origin) or is_superseded(state, builds, find_current_keys(state)))
     )
 
 
-def has_open_hits(state: CoordinatorState, builds: BuildState, origin: BuildState) -> bool:
-    """Test whether a stored hit of `origin` is yet to run on `builds`, even if its task is quarantined."""
-    tasks = chain(builds.get_tasks(RerunTask).values(), builds.quarantined.values())
-    kinds = _get_owed_kinds(state, builds).intersection(HIT_KINDS)
-    return bool(count_open_chunks(builds, origin, kinds)) or any(
-        isinstance(task, RerunTask) and (task.origin, task.batch_kind) == (origin.id, "hits")
-        for task in tasks
-    )
+def find_origins_of_open_hits(state: CoordinatorState, builds: BuildState) -> set[str]:
+    """Return the ids of the build sets with a hit that `builds` has yet to run, even in quarantine."""
+    return {item.origin for _, item in _find_open_segments(state, builds) if item.kind in HIT_KINDS}
+
+
+def find_segment(state: CoordinatorState, builds: BuildState, item: RerunRange) -> Segment | None:
+    """Return the segment that has all of `item`. A restore can have lost it."""
+    segment = get_regression_set(state, builds).segments.get(item.segment)
+    return segment if segment and item.start < item.end <= segment.length else None
 
 
 def find_task(state: CoordinatorState, builds: BuildState, task_id: str) -> Task | None:
     """Return the unfinished task `task_id` of any kind, even if it is quarantined."""
-    if not (is_rerun_id(task_id) and task_id.endswith(builds.id)):
+    item = rerun_ranges.parse_task_id(task_id) if is_rerun_id(task_id) else None
+    if item is None or item.format_task_id(builds) != task_id:
         return builds.find_task(task_id)
-    index, series_id = _parse_task_id(builds, task_id)
-    if not index.isdecimal():
-        return builds.find_task(task_id)
-    origin = state.get_activity().series_origins.get(series_id, builds)
-    if (
-        origin is builds
-        or builds.packed is not None
-        or origin.build_set.protocol != builds.build_set.protocol
-    ):
+    segment = find_segment(state, builds, item)
+    if segment is None or builds.packed is not None or rerun_ranges.is_completed(builds, item):
         return None
-    is_open = int(index) in _OpenChunks(builds, series_id, origin.series[series_id])
-    return _create_task(builds, origin, series_id, int(index)) if is_open else None
+    return rerun_ranges.create_task(builds, segment, item)
 
 
-def complete_rerun(state: CoordinatorState, builds: BuildState, task: RerunTask, end: int) -> bool:
-    """Record that the chunk of the open `task` has run up to `end`. Return whether that is progress."""
-    chunks = state.builds[task.origin].series[task.series].chunks
-    cursor = builds.rerun_cursors.setdefault(task.series, RerunCursor())
-    previous_chunk = cursor.next_chunk - 1
-    cursor.offsets.update(dict.fromkeys(range(cursor.next_chunk, task.chunk + 1), 0))
-    cursor.next_chunk = max(cursor.next_chunk, task.chunk + 1)
-    if task.batch_kind == "unit":
-        del cursor.offsets[task.chunk]
-        builds.completed_regeneration_count += 1
-        return True
-    end = max(task.start, min(end, len(chunks[task.chunk])))
-    cursor.offsets[task.chunk] = end
-    builds.rerun_batch_count += end - task.start
-    # The last chunk can still grow, so its offset stays.
-    for index in {previous_chunk, task.chunk} - {len(chunks) - 1}:
-        if cursor.offsets.get(index) == len(chunks[index]):
-            del cursor.offsets[index]
-    return end > task.start
+def complete_range(builds: BuildState, item: RerunRange) -> None:
+    """Record that `item` has run, and forget the failed ranges that have no open scenario left."""
+    repeated_count = builds.rerun_cursor.setdefault(item.segment, IntervalSet()).add_interval(
+        item.start, item.end
+    )
+    builds.rerun_scenario_count += item.end - item.start - repeated_count
+    for failed in rerun_ranges.group_ranges(builds.failures).get(item.segment, ()):
+        if rerun_ranges.is_completed(builds, failed):
+            builds.remove_task(failed.format_task_id(builds))
 
 
 def find_current_keys(state: CoordinatorState) -> set[str]:
@@ -363,49 +226,6 @@ def is_superseded(state: CoordinatorState, builds: BuildState, current_keys: Col
     return builds.digest_key not in current_keys and is_blocked(state, builds)
 
 
-def _get_owed_kinds(state: CoordinatorState, builds: BuildState) -> frozenset[BatchKind]:
-    """Two blocked build sets would otherwise derive further hits from each other's for ever."""
-    return _STORED_KINDS - {"derived_hits"} if is_blocked(state, builds) else _STORED_KINDS
-
-
 def is_blocked(state: CoordinatorState, builds: BuildState) -> bool:
     """Return whether a finding is saved on the digests of `builds`."""
     return any(other.saved for other in state.get_equivalent_builds(builds.id))
-
-
-def _find_open_tasks(
-    builds: BuildState, origin: BuildState, series_id: str, leased_ids: Container[str]
-) -> Iterator[RerunTask | None]:
-    for index in _OpenChunks(builds, series_id, origin.series[series_id]):
-        task_id = _format_task_id(builds, series_id, index)
-        if task_id not in builds.quarantined:
-            yield None if task_id in leased_ids else _create_task(builds, origin, series_id, index)
-
-
-def _format_task_id(builds: BuildState, series_id: str, index: int) -> str:
-    """The id is constant, so the lease of a running rerun also covers batches appended later."""
-    return f"rerun-{index}-{series_id}-{builds.id}"
-
-
-def _parse_task_id(builds: BuildState, task_id: str) -> tuple[str, str]:
-    index, _, series_id = task_id.removeprefix("rerun-").removesuffix(f"-{builds.id}").partition("-")
-    return index, series_id
-
-
-def _create_task(builds: BuildState, origin: BuildState, series_id: str, index: int) -> RerunTask:
-    series = origin.series[series_id]
-    start = (builds.rerun_cursors.get(series_id) or RerunCursor()).offsets.get(index, 0)
-    task_id = _format_task_id(builds, series_id, index)
-    # Builds that cannot be loaded would fail every scenario.
-    has_failed = any(not item.failure.is_build_error for item in builds.failures.get(task_id, ()))
-    return RerunTask(
-        id=task_id,
-        build_set=builds.id,
-        origin=origin.id,
-        batch_kind=series.kind,
-        series=series_id,
-        chunk=index,
-        start=start,
-        batches=tuple((series.payload_stream, item) for item in series.get_chunk(index)[start:]),
-        needs_split=has_failed and series.kind != "report",
-    )

@@ -13,13 +13,12 @@ from forkhunt.cluster import records
 from forkhunt.cluster.coordinator.state import rechecks
 from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
 from forkhunt.cluster.coordinator.state.fix_state import LegacyRecheck, Recheck
-from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
+from forkhunt.cluster.coordinator.state.seeds import IntervalSet, ScenarioCounter
 from forkhunt.cluster.coordinator.state.state import (
     BuildState,
     CampaignState,
     CoordinatorState,
     Feed,
-    RerunCursor,
 )
 from forkhunt.cluster.tasks import RecheckTask
 
@@ -38,7 +37,8 @@ class _BuildFields(Struct):
 
     rechecks: dict[str, Recheck]
     legacy_rechecks: dict[str, dict[int, LegacyRecheck]]
-    rerun_cursors: dict[str, RerunCursor]
+    rerun_cursor: dict[str, IntervalSet]
+    class_counts: dict[str, int]
     task_hits: dict[str, dict[str, int]]
     consecutive_duplicate_counts: dict[str, int]
 
@@ -92,10 +92,15 @@ def apply_revival(state: CoordinatorState, record: records.CampaignRevived) -> N
 
 
 def update_retirement(state: CoordinatorState, builds: BuildState) -> None:
-    """Set `is_retired` on all build sets with the digests of `builds`."""
-    is_retired = all(campaign.is_retired for campaign in reversed(list_campaigns(state, builds)))
+    """Set `is_retired` and `is_stopped` on all build sets with the digests of `builds`."""
+    campaigns = list_campaigns(state, builds)
+    is_retired = all(campaign.is_retired for campaign in campaigns)
+    last = max(campaigns, key=CampaignState.get_start_order)
+    is_stopped = "stopped" in last.closes and all(
+        item.close_reason and item.revival_sequence_number < last.sequence_number for item in campaigns
+    )
     for item in state.get_equivalent_builds(builds.id):
-        item.is_retired = is_retired
+        item.is_retired, item.is_stopped = is_retired, is_stopped
         state.mark_changed(item)
         if is_retired:
             state.hints.unsettled_ids.discard(item.id)
@@ -121,7 +126,10 @@ def list_required_digests(state: CoordinatorState) -> set[str]:
     return state.checks.list_required_digests() | {
         build.digest
         for builds in state.builds.values()
-        if not (builds.is_retired and _is_idle(state, builds)) or builds.has_evidence() or builds.reports
+        if not (builds.is_retired and _is_idle(state, builds))
+        or builds.has_evidence()
+        or builds.kept_counts
+        or builds.reports
         for build in builds.build_set.builds.values()
     }
 
@@ -146,6 +154,7 @@ def pack_builds(state: CoordinatorState, builds: BuildState) -> None:
     }
     builds.tasks = {kind: tasks for kind, tasks in builds.tasks.items() if tasks}
     builds.get_tasks(RecheckTask).clear()
+    state.hints.full_classes.pop(builds.id, None)
     # The copy drops the compressor's spare capacity.
     builds.packed = bytes(memoryview(zstandard.compress(msgpack.encode(fields), 1)))
 

@@ -26,6 +26,16 @@ class IntervalSet(Struct):
         self.bounds[low:high] = [start] * (1 - low % 2) + [end] * (1 - high % 2)
         return sum(overlap[1::2]) - sum(overlap[::2])
 
+    def has_interval(self, start: int, end: int) -> bool:
+        """Test whether the set has all integers from `start` up to `end`, of which there is at least one."""
+        index = bisect_right(self.bounds, start)
+        return index % 2 == 1 and end <= self.bounds[index]
+
+    def list_gaps(self, end: int) -> list[range]:
+        """Return the integers from 0 up to `end` that the set lacks. It has none beyond `end`."""
+        bounds = [0, *self.bounds, end]
+        return list(filter(None, map(range, bounds[::2], bounds[1::2])))
+
 
 class Block(Struct, array_like=True):
     """The completed parts in one range of part numbers. Both tables are by the stream of the scheduler."""

@@ -15,7 +15,8 @@ from forkhunt.cluster.coordinator.state.checks import CheckTable
 from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
 from forkhunt.cluster.coordinator.state.fix_state import FixIndex, LegacyRecheck, Recheck
 from forkhunt.cluster.coordinator.state.hints import SchedulingHints
-from forkhunt.cluster.coordinator.state.seeds import ScenarioCounter
+from forkhunt.cluster.coordinator.state.seeds import IntervalSet, ScenarioCounter
+from forkhunt.cluster.coordinator.state.segments import RegressionSet
 from forkhunt.cluster.records import (
     BackupRestored,
     CampaignRetired,
@@ -27,7 +28,7 @@ from forkhunt.cluster.records import (
     TaskFailed,
 )
 from forkhunt.cluster.streams import Lengths, Position
-from forkhunt.cluster.tasks import BatchKind, FeedSnapshot, Task, compress_items, get_kind
+from forkhunt.cluster.tasks import FeedSnapshot, Task, compress_items, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.finding import Cause, ReportForm, ReportKind
@@ -124,6 +125,9 @@ class CampaignState(Struct):
     # the records, so only the default retirement reads them.
     start_index: int = 0
     active_until: int = 0
+    # As in `CampaignStarted`.
+    clean_keys: set[str] = set()
+    initial_evidence_count: int = 0
 
     @property
     def is_retired(self) -> bool:
@@ -161,36 +165,6 @@ class PendingOccurrence(Struct):
     confirmed_by: dict[str, str] = {}
 
 
-class Series(Struct):
-    """Kept batches of one kind: the indexes of their payloads, by chunk. Only the last chunk grows."""
-
-    kind: BatchKind
-    payload_stream: int
-    chunks: list[list[int]] = []
-    last_chunk_weight: int = 0
-    # In scenarios.
-    length: int = 0
-    # Instead of `chunks` for the kind `unit`, which has millions of chunks with one index each.
-    unit_indexes: PackedIndexes = field(default_factory=PackedIndexes)
-    # As in `HitsKept`.
-    report_kind: ReportKind | None = None
-
-    def count_chunks(self) -> int:
-        """Return the number of chunks."""
-        return len(self.chunks) or len(self.unit_indexes)
-
-    def get_chunk(self, index: int) -> list[int]:
-        """Return the payload indexes of a chunk."""
-        return self.chunks[index] if self.chunks else [self.unit_indexes.get_index(index)]
-
-
-class RerunCursor(Struct):
-    """The chunks below `next_chunk` have run, except that those in `offsets` have run only so far."""
-
-    next_chunk: int = 0
-    offsets: dict[int, int] = {}
-
-
 class BuildState(Struct):
     """Everything about one build set, from all its campaigns. Keys are ids of findings unless noted."""
 
@@ -223,8 +197,8 @@ class BuildState(Struct):
     # By symptom: the ids of its reports, and the occurrences that were neither tested nor stored.
     symptom_reports: dict[str, set[str]] = {}
     untested_counts: dict[str, int] = {}
-    # The kind, `is_blocking`, payload and id of each report that is kept once a campaign blocks on it.
-    unkept_reports: set[tuple[ReportKind, bool, Position, str]] = set()
+    # The kind, payload and id of each report whose fix is tested once a campaign blocks on its kind.
+    untested_reports: set[tuple[ReportKind, Position, str]] = set()
     # By `AnalyzeTask.split`: the number of consecutive analyses that found no new cause.
     consecutive_duplicate_counts: dict[str, int] = {}
     cpu_seconds: dict[str, float] = {}
@@ -236,15 +210,16 @@ class BuildState(Struct):
     kept_form_ids: set[str] = set()
     # Without those of variants.
     report_causes: dict[str, Cause] = {}
-    # By series id: the scenarios that this set keeps, and how far it has rerun those of other sets.
-    series: dict[str, Series] = {}
-    rerun_cursors: dict[str, RerunCursor] = {}
-    # These move to `series` once a campaign blocks on their `report_kind`.
-    inactive_series: dict[str, Series] = {}
-    kept_batch_count: int = 0
-    rerun_batch_count: int = 0
+    # What it has added to the regression set: scenarios by report kind or batch kind, and hits by class.
+    kept_counts: dict[str, int] = {}
+    class_counts: dict[str, int] = {}
+    # By `HitsOmitted.report_kind`, or "": the hits that an earlier release did not store.
+    omitted_counts: dict[str, int] = {}
+    # By segment id: the scenarios of the regression set that it has run. They are `rerun_scenario_count`.
+    rerun_cursor: dict[str, IntervalSet] = {}
+    rerun_scenario_count: int = 0
+    # In parts.
     completed_rerun_count: int = 0
-    completed_regeneration_count: int = 0
     # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
     unexplained_reruns: dict[str, str] = {}
     # The id and end of each rerun that skipped scenarios which the plug-in rejects.
@@ -254,16 +229,14 @@ class BuildState(Struct):
     dropped_hit_count: int = 0
     # Whether all campaigns on its digests are retired.
     is_retired: bool = False
+    # Whether all those campaigns are closed, and an admin has stopped the last and not revived it.
+    is_stopped: bool = False
     # The bulky fields of a retired set and its campaigns, which are then empty (retirement.py).
     packed: bytes | None = None
 
-    def count_hits(self, kind: BatchKind) -> int:
-        """Return the number of scenarios in the series of `kind`."""
-        return sum(series.length for series in self.series.values() if series.kind == kind)
-
     def has_evidence(self) -> bool:
-        """Return whether it has anything that can affect the verdict of other build sets."""
-        lists = self.series, self.saved, self.hits, self.unreproduced, self.quarantined
+        """Return whether it has anything, besides kept scenarios, that can affect the verdict of others."""
+        lists = self.omitted_counts, self.saved, self.hits, self.unreproduced, self.quarantined
         return any(lists) or self.dropped_hit_count > 0
 
     def get_tasks(self, task_type: type[Task]) -> dict[str, Task]:
@@ -338,6 +311,8 @@ class CoordinatorState(Struct, dict=True):
     reproductions: dict[str, dict[str, list[Position]]] = {}
     fixes: FixIndex = field(default_factory=FixIndex)
     checks: CheckTable = field(default_factory=CheckTable)
+    # By protocol.
+    regression_sets: dict[str, RegressionSet] = {}
     # By stream: the records that wait for the completion that gives their build set (migrations.py).
     unassigned_duplicates: dict[int, list[DuplicateKept]] = {}
     feeds: dict[str, Feed] = {}
@@ -394,6 +369,10 @@ class CoordinatorState(Struct, dict=True):
     def mark_changed(self, builds: BuildState) -> None:
         """Call this for a change of the tasks or the evidence of `builds`."""
         self._activity.mark_changed(builds)
+
+    def mark_segment_changed(self, protocol: str, segment_id: str) -> None:
+        """Call this when the build sets of `protocol` owe more of a segment."""
+        self._activity.mark_segment_changed(protocol, segment_id)
 
     def replace_content(self, other: "CoordinatorState") -> None:
         """Take over the fields of `other`. No record has been applied yet, and the log shares two fields."""
