@@ -1,6 +1,7 @@
 """Which scenarios count for a real bug, with scripted results in place of the three builds."""
 
 import pytest
+from msgspec import structs
 
 from benchmarks.score.real.attribution import attribute_scenario
 from benchmarks.score.real.bugs import find_real_bugs
@@ -8,7 +9,7 @@ from benchmarks.score.real.reporting import format_real_table, format_real_trial
 from benchmarks.score.real.trial import FormScore, RealTrial
 from forkhunt.builder.recipes import load_recipe
 from forkhunt.model.events import DaemonEvent
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Crash, Match, Scenario, Submit
 from forkhunt.simulator.result import ClientFailure, RunResult
 
 SCENARIO = Scenario(version=1, protocol="daemon", seed=1000, clients=("a",), stakes=(1,))
@@ -55,6 +56,21 @@ def test_pass_by_a_change_of_timing_does_not_count(period):
         return PASS if role == "affected" else SHIFTED_PASS
 
     assert attribute_scenario(run, SCENARIO) == "unconfirmed"
+
+
+@pytest.mark.parametrize(("is_fixed", "expected"), [(True, "saved"), (False, "unconfirmed")])
+def test_fault_at_an_event_of_one_seed_is_tested_at_its_delay_after_the_request(is_fixed, expected):
+    rules = Submit(transaction="x"), Crash(at=Match(event="candidate"), nodes=(0,))
+
+    def run(role, scenario):
+        request_ms = scenario.seed + (role == "affected")
+        if scenario.seed == SCENARIO.seed:
+            times = {0: request_ms, 1: request_ms + 30}
+            return (PANIC if role == "affected" else SHIFTED_PASS)._replace(rule_start_times=times)
+        is_hit = scenario.rules[1].at.time_ms == request_ms + 30 and (role == "affected" or not is_fixed)
+        return (PANIC if is_hit else PASS)._replace(rule_start_times={0: request_ms})
+
+    assert attribute_scenario(run, structs.replace(SCENARIO, rules=rules)) == expected
 
 
 def test_output_lists_misses_and_separates_forks_from_failures():

@@ -4,7 +4,7 @@ A release has many bugs, and the next one fixes many. So the scenario must also 
 fixed. Another build can miss a narrow window by chance, so that pass needs evidence of its own.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cache
 from math import comb
 from pathlib import Path
@@ -17,7 +17,7 @@ from forkhunt.builder.build import COPY_SUFFIX
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.failures import mask_values
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Crash, Match, Partition, Pause, Rule, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -25,7 +25,9 @@ from forkhunt.simulator.simulator import Simulator, create_simulator
 Attribution = Literal["saved", "no safety symptom", "other bug", "fails on the fixed release", "unconfirmed"]
 Runner = Callable[[Role, Scenario], RunResult]
 
-MAX_SEED_COUNT: Final = 48
+MAX_SEED_COUNT: Final = 96
+# The test ends early if this many seeds show no symptom.
+_MAX_EMPTY_SEED_COUNT: Final = 32
 SIGNIFICANCE_LEVEL: Final = 0.01
 
 
@@ -53,14 +55,46 @@ def _has_equal_faults(first: RunResult, second: RunResult) -> bool:
     return first_events == second_events
 
 
-def _is_rarer_with_patch(run: Runner, scenario: Scenario, symptoms: set[str]) -> bool:
-    """Return whether, with other seeds, the patch makes `symptoms` significantly rarer, by a sign test."""
+def _pin_faults(run: Runner, role: Role, scenario: Scenario, start_times: Mapping[int, int]) -> Scenario:
+    """Give faults the delays that they have in `start_times`, after the last request before them.
+
+    A log event, such as one node's candidacy in one term, seldom recurs with another seed.
+    """
+    fired = {index: rule for index, rule in enumerate(scenario.rules) if index in start_times}
+    times = {index: start_times[index] for index, rule in fired.items() if _can_be_pinned(rule)}
+    anchors = [
+        index
+        for index, rule in fired.items()
+        if isinstance(rule, Submit) and start_times[index] <= min(times.values(), default=-1)
+    ]
+    if not anchors:
+        return scenario
+    anchor, rules = max(anchors, key=start_times.__getitem__), list(scenario.rules)
+    # Each build gets its own run, so that the times favor neither.
+    if (anchor_ms := run(role, scenario).rule_start_times.get(anchor)) is None:
+        return scenario
+    for index, time_ms in times.items():
+        at = Match(time_ms=max(1, anchor_ms + time_ms - start_times[anchor]))
+        rules[index] = structs.replace(rules[index], at=at)
+    return structs.replace(scenario, rules=tuple(rules))
+
+
+def _can_be_pinned(rule: Rule) -> bool:
+    # A time cannot fall between two file operations of one step.
+    return isinstance(rule, Crash | Partition | Pause) and rule.at.path is None
+
+
+def _is_rarer_with_patch(run: Runner, scenario: Scenario, affected: RunResult) -> bool:
+    """Return whether, with other seeds, the patch makes the symptoms significantly rarer, by a sign test."""
     counts: dict[Role, int] = {"affected": 0, "patched": 0}
-    # The scenario's own seed was selected for its result, so it is no sample.
-    for seed in range(scenario.seed ^ 1, (scenario.seed ^ 1) + 2 * MAX_SEED_COUNT, 2):
+    for index in range(MAX_SEED_COUNT):
+        if index == _MAX_EMPTY_SEED_COUNT and not counts["affected"]:
+            break
+        # The scenario's own seed was selected for its result, so it is no sample.
+        variant = structs.replace(scenario, seed=((scenario.seed ^ 1) + 2 * index) % (1 << 63))
         for role in counts:
-            result = run(role, structs.replace(scenario, seed=seed % (1 << 63)))
-            counts[role] += bool(symptoms & list_symptoms(result))
+            sample = _pin_faults(run, role, variant, affected.rule_start_times) if index % 2 else variant
+            counts[role] += bool(list_symptoms(affected) & list_symptoms(run(role, sample)))
         total = sum(counts.values())
         if sum(comb(total, count) for count in range(counts["patched"] + 1)) <= SIGNIFICANCE_LEVEL * 2**total:
             # A fix that leaves a quarter of the occurrences is not the fix of this cause.
@@ -79,7 +113,7 @@ def attribute_scenario(run: Runner, scenario: Scenario) -> Attribution:
     if not _has_passed(run("fixed", scenario)):
         return "fails on the fixed release"
     is_confirmed = _has_passed(patched) and (
-        _has_equal_faults(affected, patched) or _is_rarer_with_patch(run, scenario, symptoms)
+        _has_equal_faults(affected, patched) or _is_rarer_with_patch(run, scenario, affected)
     )
     return "saved" if is_confirmed else "unconfirmed"
 
