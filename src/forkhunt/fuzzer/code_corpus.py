@@ -6,6 +6,7 @@ See journal/decisions/daemon-feedback.md.
 import math
 import zlib
 from collections import defaultdict
+from collections.abc import Sequence
 from functools import lru_cache
 from random import Random
 from typing import Final
@@ -114,7 +115,7 @@ class CodeCorpus:
         [parent] = random.choices(self.parents, self._weights)
         return decode_scenario(parent.scenario, self._simulator.protocol)
 
-    def weigh_steps(self, steps: list[CodeStep]) -> list[float]:
+    def weigh_steps(self, steps: Sequence[CodeStep]) -> list[float]:
         """Return for each of `steps` how rare its code is."""
         return [
             1

@@ -18,13 +18,15 @@ from forkhunt.fuzzer.request_generator import RequestGenerator
 from forkhunt.model.events import CodeStep, DaemonEvent
 from forkhunt.model.groups import sort_nodes
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Delay, Hold, Match, Partition, Pause, Rule, Scenario
+from forkhunt.model.scenario import Delay, Hold, Match, Partition, Pause, Rule, Scenario, Submit
 from forkhunt.simulator.result import RunResult
 
 # The run of a parent shows its events, and costs as much as an extension.
 _EXTENSION_COUNT: Final = 8
 # The work that a step starts can go on for a few latencies.
 _ACTIVITY_MS: Final = ROUND_MS // 8
+_PREFERENCE_FACTOR: Final = 3
+_MUTATION_PROBABILITY: Final = 0.1
 # From a lost heartbeat to the timeouts after which a daemon gives up a transfer.
 _OUTAGE_WEIGHTS: Final = {ROUND_MS // 4: 3, ROUND_MS: 5, 3 * ROUND_MS: 5, 8 * ROUND_MS: 2, 24 * ROUND_MS: 1}
 
@@ -132,22 +134,38 @@ class CodeSearch:
         return self._corpus.choose_parent(self._random)
 
     def add_run(self, scenario: Scenario, result: RunResult, *, is_new: bool) -> None:
-        """Often continue from a run that `is_new` to the corpus, and sometimes from any."""
-        probability = tuning.USUAL_PROBABILITY if is_new else tuning.OCCASIONAL_PROBABILITY
+        """Often continue from a run that `is_new` to the corpus or adds requests, and sometimes from any."""
+        # A wrong effect of requests mostly shows only after a further fault.
+        has_requests = bool(scenario.rules) and isinstance(scenario.rules[-1], Submit)
+        probability = tuning.USUAL_PROBABILITY if is_new or has_requests else tuning.OCCASIONAL_PROBABILITY
         is_parent = result.code_steps and is_extensible(result)
         if is_parent and (self._parent is None or self._random.random() < probability):
             self._parent = scenario, result
+
+    def _choose_step(self, scenario: Scenario, result: RunResult) -> CodeStep:
+        """Prefer rare code, steps that change files, and those that the latest rule can have caused."""
+        writes = {(event.node, event.time_ms) for event in result.events if event.is_file_operation}
+        latest_ms = max(result.rule_start_times.values(), default=0)
+        weights = [
+            rarity
+            * _PREFERENCE_FACTOR ** (((step.node, step.time_ms) in writes) + (step.time_ms >= latest_ms))
+            for step, rarity in zip(
+                result.code_steps, self._corpus.weigh_steps(result.code_steps), strict=True
+            )
+        ]
+        [step] = self._random.choices(result.code_steps, weights)
+        # A fault names the node of a twin.
+        identities = [*range(len(scenario.clients)), *scenario.twins]
+        return step._replace(node=identities[step.node])
 
     def generate_extension(self) -> Scenario:
         """Return the next scenario of the current series."""
         assert self._parent is not None
         random, requests, (scenario, result) = self._random, self._generator.requests, self._parent
         self._remaining_count -= 1
-        if requests.has_requests and random.random() < tuning.RARE_PROBABILITY * 2:
+        if requests.has_requests and random.random() < _MUTATION_PROBABILITY:
             return requests.mutate_request(scenario)
-        # A twin is no node that a fault can name.
-        steps = [step for step in result.code_steps if step.node < len(scenario.clients)]
-        [step] = random.choices(steps, self._corpus.weigh_steps(steps))
+        step = self._choose_step(scenario, result)
         # Later rules select events that the new fault shifts or removes, and a shorter run is cheaper.
         if random.random() < tuning.USUAL_PROBABILITY:
             scenario, result = cut_scenario(scenario, result, step.time_ms + _ACTIVITY_MS)
