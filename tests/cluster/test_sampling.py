@@ -38,6 +38,18 @@ def test_hit_of_a_familiar_class_waits_until_analysis_is_within_its_share():
     assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["familiar"]
 
 
+def test_daemon_hits_wait_for_the_budget_and_the_most_distant_come_first():
+    distances = {"close": 4, "near": 12, "far": 50, "tried": 50}
+    duplicates = (create_duplicate(name, distance=distance) for name, distance in distances.items())
+    sampler, builds = create_sampler(*duplicates, tried=8)
+    taken = []
+    for triage_seconds in (70, 45, 15):
+        builds.cpu_seconds = {"analyze": triage_seconds, "explore": 100 - triage_seconds}
+        taken.append([sample.hit_class for sample in sampler.take_samples(builds)])
+    assert taken == [[], ["far"], ["near", "tried"]]
+    assert [sample.hit_class for sample in sampler.take_samples(builds)] == ["close"]
+
+
 def test_samples_leave_the_search_most_of_the_cpu():
     sampler, builds = create_sampler(create_duplicate("analyzed"), create_duplicate("new"), analyzed=1)
     builds.cpu_seconds = OVERLOAD

@@ -104,14 +104,16 @@ def format_summary(cause: Cause) -> str:
     predicate = (
         format_behavior(cause.behavior) if cause.is_fork else f"computes {format_labels(cause.behavior)}"
     )
+    # The conditions of a daemon's cause are surer than its locations.
+    is_located = cause.locations and not cause.traced_lines
     if cause.broken_rule and cause.behavior.kind == "fork":
         rule = cause.broken_rule
         # The conditions in the suffix include that of the variant.
-        predicate = format_broken_rule(rule.rule, rule.variant * bool(cause.locations or not rule.context))
+        predicate = format_broken_rule(rule.rule, rule.variant * bool(is_located or not rule.context))
     if cause.evidence and cause.evidence.kind == "storage":
         predicate = "writes its files differently, and diverges after a restart"
     conditions = cause.broken_rule.context if cause.broken_rule else format_trigger(cause.trigger)
-    detail = cause.locations[0].function if cause.locations else "; ".join(conditions)
+    detail = cause.locations[0].function if is_located else "; ".join(conditions)
     suffix = f" ({_shorten_text(detail, MAX_DETAIL_LENGTH)})" if detail else ""
     statement = f"{format_clients(cause.clients, cause.blame) or 'every build'}: {predicate}"
     return statement + suffix
@@ -156,7 +158,7 @@ def format_evidence(cause: Cause) -> list[str]:
 def convert_cause(cause: Cause) -> dict[str, Any]:
     """Return the JSON object for `cause`, whose `deviation` and `trigger` are text."""
     deviation = format_behavior(cause.behavior) if cause.is_fork else format_labels(cause.behavior)
-    fields: dict[str, Any] = msgspec.to_builtins(structs.replace(cause, evidence=None))
+    fields: dict[str, Any] = msgspec.to_builtins(structs.replace(cause, evidence=None, traced_lines=()))
     return fields | {"deviation": deviation, "trigger": format_trigger(cause.trigger)}
 
 

@@ -26,6 +26,8 @@ class RunCounter:
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
+        # Whether the runs are generated, so that later ones can show a problem again.
+        self.is_searching = False
         self.build_work: dict[str, int] = {}
         self.cpu_meter = CpuMeter()
         self._node_counts: Counter[int] = Counter()

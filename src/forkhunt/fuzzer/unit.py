@@ -38,6 +38,7 @@ class SearchUnit:
 
     def __init__(self, request: ExploreRequest, counter: RunCounter) -> None:
         self.request, self.counter, self.simulator = request, counter, counter.simulator
+        counter.is_searching = True
         self.corpus = Corpus(self.simulator, request.corpus)
         self.is_guided = request.options.strategy == "guided"
         sources = structs.astuple(request.options.feedback)

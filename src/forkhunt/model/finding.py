@@ -9,7 +9,7 @@ from msgspec import field, structs
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.blame import Blame, BlameBasis, format_clients
 from forkhunt.model.code_path import CodePath
-from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Intervention
+from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Features, Intervention
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.isolation import InspectedRank, RuleRank
 from forkhunt.model.scenario import Record
@@ -58,7 +58,8 @@ class Cause(Record):
     `fault_count` estimates how many bugs the form can need. Otherwise, `removed_by` has the signatures of
     the findings whose repair removes its divergence. The analyzed hit, which `hit_key` identifies, remained
     in `hit_classes` although this cause was known. The cause of a report can have the message of a client's
-    `failure`, without its numbers.
+    `failure`, without its numbers. That of a daemon has the weighted `traced_lines` that tell its failing
+    runs from passing ones (triage/causes/spectra.py).
     """
 
     signature: str
@@ -78,6 +79,7 @@ class Cause(Record):
     hit_key: str = ""
     removed_by: tuple[str, ...] = ()
     blame: BlameBasis | None = None
+    traced_lines: Features = ()
 
     @property
     def culprits(self) -> tuple[str, ...]:

@@ -187,6 +187,8 @@ class DuplicateHits(Record):
     hit_class: str = ""
     # The hits were tested, and fit the evidence of no known cause.
     is_unexplained: bool = False
+    # If not 0, the hits lack less than this percentage of the cause's `traced_lines`.
+    distance: int = 0
 
 
 class ExploreResult(Record):

@@ -5,7 +5,7 @@ See journal/decisions/daemon-feedback.md.
 
 import hashlib
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
@@ -21,9 +21,10 @@ from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.errors import InputError
 from forkhunt.model.events import CodeStep
 from forkhunt.model.identity import hash_keys
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.runtimes.analysis_cache import load_value
+from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.blocks import load_native_blocks
 from forkhunt.runtimes.native.runtime import NativeRuntime
 from forkhunt.runtimes.source_digest import compute_source_digest
@@ -130,6 +131,18 @@ def load_build_code(simulator: Simulator, name: str) -> BuildCode:
     return codes[name]
 
 
+def _list_traceable_builds(simulator: Simulator, names: Collection[str | None]) -> list[str]:
+    """Return those of `names`, which have run, that are native, have blocks, and generate no code."""
+    return [
+        name
+        for name, runtime in simulator.origin.runtimes.items()
+        if name in names
+        and isinstance(runtime, NativeRuntime)
+        and not runtime.image.has_generated_code
+        and load_build_code(simulator, name).lines.blocks
+    ]
+
+
 def get_step_blocks(step: CodeStep) -> NDArray[np.uint32]:
     """Return the blocks of `step`, in order of execution."""
     return np.frombuffer(step.blocks, np.uint32)
@@ -160,3 +173,24 @@ class TracingSimulator(Simulator):
             result = super().run(scenario, **options)
         self.runs.append((scenario, result))
         return result
+
+
+def trace_run(simulator: Simulator, scenario: Scenario, result: RunResult) -> TracingSimulator | None:
+    """Return a simulator whose first run is `scenario`, if its builds give `result` with breakpoints too."""
+    crashes = (rule for rule in scenario.rules if isinstance(rule, Crash))
+    names = {*scenario.clients, *(rule.client for rule in crashes)}
+    if not (traced_names := _list_traceable_builds(simulator, names)):
+        return None
+    tracer = TracingSimulator(simulator, traced_names)
+    if not result.code_steps:
+        expected_digest = result.trace_digest
+        try:
+            tracer.run(scenario, observers=[reject_run])
+        except UnpublishedRunError as error:
+            result = error.result
+        except StepError:
+            return None
+        if result.trace_digest != expected_digest or not result.code_steps:
+            return None
+    tracer.runs.append((scenario, result))
+    return tracer

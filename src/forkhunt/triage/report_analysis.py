@@ -9,6 +9,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.traces import locate_report, trace_report
 from forkhunt.triage.detection import reports
 from forkhunt.triage.detection.failure_checks import is_failure_blocking
 from forkhunt.triage.detection.sink import ObservationSink
@@ -24,7 +25,10 @@ def analyze_report(
     report_filter, frames = sink.report_filter, report.form.failure_frames
     known_forms = report_filter.list_forms()
     forms = [form for form in report_filter.list_forms(report.identity) if form.failure_frames == frames]
-    minimizer = ReportMinimizer(simulator, structs.replace(report, other_scenarios=()), known_causes)
+    tracer = trace_report(simulator, report)
+    minimizer = ReportMinimizer(
+        tracer or simulator, structs.replace(report, other_scenarios=()), known_causes
+    )
     known = minimizer.original.find_explanation(forms, known_forms, report.message)
     report_filter.reported_scenario = minimizer.original.scenario
     if known and report.is_variant and (covering := minimizer.original.find_covering_form(known, forms)):
@@ -40,6 +44,8 @@ def analyze_report(
         minimized = MinimizedReport(explained, [])
     else:
         minimized = minimizer.minimize()
+        if tracer:
+            minimized = minimized._replace(report=locate_report(tracer, minimized.report))
     is_unexplained = known is None and any(form.is_testable for form in forms)
     result = attach_report_inputs(simulator, structs.replace(minimized.report, is_unexplained=is_unexplained))
     report_filter.add_form(report.identity, result.form)

@@ -125,6 +125,9 @@ SMALL_SAMPLE_COST: Final = 300_000
 EXPLAINED_SAMPLE_WEIGHT: Final = 12
 # In events times atoms. A costlier sample must wait proportionally longer.
 CHEAP_SAMPLE_COST: Final = 10_000_000
+# A daemon's hit that lacks this percentage of its nearest cause's lines is analyzed up to that load.
+NOVEL_DISTANCE: Final = 25
+MAX_TRACED_LOAD: Final = 6
 MAX_SAMPLES_PER_UNIT: Final = 2
 MAX_WAITING_SAMPLES: Final = 16
 

@@ -13,10 +13,12 @@ class Classification(NamedTuple):
     """The known `cause` of a hit, or of a part of it, and the class of each part that is left.
 
     `unexplained` gives the suspected client by class. Hits of one class look alike before minimization.
+    With a `distance`, as in `DuplicateHits`, the hit only resembles `cause`, and has one class.
     """
 
     cause: Cause | None
     unexplained: Mapping[str, str | None]
+    distance: int = 0
 
 
 class Attribution(Protocol):

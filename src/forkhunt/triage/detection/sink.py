@@ -138,12 +138,20 @@ class ObservationSink:
         self._scripts.append((scenario, identities))
 
     @contextmanager
-    def triage_run(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> Iterator[None]:
-        """Follow up a run that is no experiment. Within the block, the caller makes its divergences hits."""
+    def triage_run(
+        self, simulator: Simulator, scenario: Scenario, result: RunResult, *, is_stall_optional: bool = False
+    ) -> Iterator[None]:
+        """Follow up a run that is no experiment. Within the block, the caller makes its divergences hits.
+
+        On builds that have a hit, a stall that is optional is only kept for later builds.
+        """
         self.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
         self._has_diverging_run |= bool(result.divergences)
         self.run_checks()
-        if result.violations and result.ending in reports.STALL_KINDS and not result.divergences:
+        is_stall = result.ending in reports.STALL_KINDS and not result.divergences
+        if is_stall and is_stall_optional and self._has_hit():
+            self._checker.kept_scenarios.append(scenario)
+        elif is_stall and result.violations:
             # A burst has many of these, and their attribution would use up its unit before it forks.
             self._postponed_stalls.append((simulator, scenario, result))
         else:

@@ -78,7 +78,7 @@ def _find_leaders(causes: Iterable[tuple[str, Cause]]) -> dict[str, str]:
     for key, cause in causes:
         same = (other for other, leader in leaders.items() if can_represent(leader, cause))
         leader_ids[key] = next(same, key)
-        if leader_ids[key] == key and (cause.evidence or cause.broken_rule):
+        if leader_ids[key] == key and (cause.evidence or cause.broken_rule or cause.traced_lines):
             leaders[key] = cause
     return leader_ids
 

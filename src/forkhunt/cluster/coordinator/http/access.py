@@ -60,13 +60,14 @@ def restrict_cause(cause: Cause, client: str | None) -> Cause:
         # A switch is an index of a branch, which anyone with the build can turn into a location.
         interventions = tuple(item for item in evidence.interventions if item.client == client)
         evidence = structs.replace(evidence, interventions=interventions)
-    if cause.locations and cause.locations[0].client != client:
+    if cause.locations and cause.locations[0].client != client and not cause.traced_lines:
         summary = summary.partition(" (")[0]  # It ends with the first function, in parentheses.
     return structs.replace(
         cause,
         summary=summary,
         locations=tuple(item for item in cause.locations if item.client == client),
         evidence=evidence if evidence and evidence.client == client else None,
+        traced_lines=(),
         failure=cause.failure if client in cause.clients else "",
     )
 

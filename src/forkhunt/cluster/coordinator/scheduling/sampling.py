@@ -27,6 +27,7 @@ class _ClassPool:
     """The cheapest waiting samples of one class, of `offered_count` in all."""
 
     is_ambiguous: bool
+    distance: int
     offered_count: int = 0
     samples: list[Sample] = field(default_factory=list)
 
@@ -41,7 +42,7 @@ class HitSampler:
         self, builds: BuildState, duplicate: DuplicateHits, finder: str, rerun_of: str | None = None
     ) -> None:
         """Let the sample of `duplicate` wait for an analysis."""
-        new_pool = _ClassPool(is_ambiguous=duplicate.hit_class != duplicate.signature)
+        new_pool = _ClassPool(duplicate.hit_class != duplicate.signature, duplicate.distance)
         pool = self._pools[builds.id].setdefault((duplicate.hit_class, duplicate.is_unexplained), new_pool)
         pool.offered_count += 1
         sample = Sample(duplicate.hit_class, duplicate.sample, finder, rerun_of)
@@ -62,7 +63,10 @@ class HitSampler:
                 cost = _estimate_cost(pool.samples[0])
                 failed_count = builds.consecutive_duplicate_counts.get(hit_class, 0)
                 count = weight * (1 + failed_count * max(1, cost / tuning.CHEAP_SAMPLE_COST))
-                if count <= _compute_sample_limit(
+                if pool.distance:
+                    if load < _compute_load_limit(pool.distance, failed_count):
+                        ready.append((count / pool.distance, cost, (hit_class, is_unexplained)))
+                elif count <= _compute_sample_limit(
                     load, pool.offered_count, cost, is_unexplained=is_unexplained
                 ):
                     ready.append((count, cost, (hit_class, is_unexplained)))
@@ -78,6 +82,13 @@ def _compute_sample_limit(load: float, offered_count: int, cost: int, *, is_unex
         return int(cost <= tuning.MAX_OVERLOAD_SAMPLE_COST)
     # A long campaign must not analyze a frequent class in proportion to its hits.
     return tuning.MIN_SAMPLES_PER_CLASS * (1 + (math.sqrt(offered_count) if load < 1 else 0))
+
+
+def _compute_load_limit(distance: int, failed_count: int) -> float:
+    """Return the load below which a daemon's hit is analyzed. That takes minutes, so the others wait."""
+    return 1 + (tuning.MAX_TRACED_LOAD - 1) * min(1, distance / tuning.NOVEL_DISTANCE) / (
+        1 + failed_count / 2
+    )
 
 
 def _estimate_cost(sample: Sample) -> int:

@@ -1,0 +1,102 @@
+"""Traced lines tell apart the bugs of a daemon that have one symptom, and locate them."""
+
+import pytest
+from msgspec import structs
+from two_bug_daemon import (
+    create_clock_jump,
+    create_cluster,
+    create_interrupted_check,
+    create_restart,
+    load_simulator,
+)
+
+from forkhunt.engine.local import LocalEngine
+from forkhunt.explain.wording import format_evidence
+from forkhunt.model.finding import Cause
+from forkhunt.model.grouping import can_share_id, compare_causes
+from forkhunt.model.scenario import Crash, Match, Pause
+from forkhunt.simulator.result import Hit
+from forkhunt.triage.attribution.traces import CLOSE_DISTANCE
+from forkhunt.triage.detection.sink import collect_reports
+from forkhunt.triage.duplicates import DuplicateFinder
+from forkhunt.triage.replay.reproduction import attach_inputs, create_reproduction
+from forkhunt.triage.unit_result import observe_task
+
+NOISE = create_restart(2, time_ms=700), Pause(at=Match(time_ms=100), nodes=(1,), duration_ms=30)
+
+
+@pytest.fixture
+def simulator(tmp_path):
+    return load_simulator(tmp_path)
+
+
+def create_hit(simulator, *rules, seed=0):
+    result = simulator.run(scenario := create_cluster(simulator, *rules, seed=seed))
+    return Hit(scenario, result, result.divergences[0])
+
+
+def analyze(simulator, hit, *known_causes, **options):
+    candidate = attach_inputs(simulator, create_reproduction(*hit))
+    return LocalEngine(simulator).analyze(candidate, known_causes, **options)
+
+
+def test_hit_of_a_second_bug_is_a_candidate_and_gets_its_own_cause(simulator):
+    first = analyze(simulator, create_hit(simulator, *create_interrupted_check(0), *NOISE)).cause
+    finder = DuplicateFinder(simulator, [first])
+    duplicate = create_hit(simulator, *create_interrupted_check(1), seed=1)
+    match = finder.match_hit(simulator, duplicate)
+    assert (match.cause, match.is_ambiguous, match.distance) == (first, True, CLOSE_DISTANCE)
+    # A candidate that has waited for that cause needs no minimization.
+    assert analyze(simulator, duplicate, first, is_from_search=True).minimized is None
+
+    other = create_hit(simulator, create_clock_jump(0), *NOISE)
+    assert finder.match_hit(simulator, other) is None
+    second = analyze(simulator, other, first, is_from_search=True).cause
+    assert compare_causes(first, second) == "different"
+    assert not can_share_id(first, second)
+    assert DuplicateFinder(simulator, [first, second]).match_hit(simulator, other).cause == second
+
+
+def test_second_analysis_of_a_bug_keeps_its_signature_but_shares_no_waiver(simulator):
+    first = analyze(simulator, create_hit(simulator, *create_interrupted_check(0))).cause
+    again = analyze(simulator, create_hit(simulator, *create_interrupted_check(1), *NOISE), first)
+    assert again.minimized
+    assert (again.cause.signature, compare_causes(first, again.cause)) == (first.signature, "similar")
+
+
+@pytest.mark.parametrize(
+    ("rules", "expected"),
+    [(create_interrupted_check(0), "resume_check"), ((create_clock_jump(0),), "follow_clock")],
+)
+def test_faulty_function_is_among_the_first_locations(simulator, rules, expected):
+    cause = analyze(simulator, create_hit(simulator, *rules, *NOISE)).cause
+    location = next(item for item in cause.locations[:2] if item.function == expected)
+    assert location.file.endswith("two_bugs.c")
+    assert any(f"{expected} at " in line for line in format_evidence(cause))
+
+
+def test_report_has_locations(simulator):
+    rules = create_restart(0, time_ms=900), Crash(at=Match(type="sync", path="/data/checking"), nodes=(0,))
+    scenario = structs.replace(create_cluster(simulator, *rules), clients=("a",), stakes=(1,), heights=5)
+    [observed] = collect_reports(simulator, scenario, simulator.run(scenario))
+    report = LocalEngine(simulator).minimize_report(observed.report)
+    assert report.kind == "self_contradiction"
+    assert "resume_check" in [item.function for item in report.cause.locations[:2]]
+
+
+def test_traced_locations_change_no_comparison_with_an_untraced_cause(simulator):
+    cause = analyze(simulator, create_hit(simulator, create_clock_jump(0))).cause
+    located = structs.replace(cause, traced_lines=())
+    assert compare_causes(cause, located) == "unknown"
+
+
+@pytest.mark.parametrize(("is_searching", "has_hit"), [(True, True), (True, False), (False, True)])
+def test_only_the_search_of_blocked_builds_postpones_a_stall(simulator, is_searching, has_hit):
+    scenario = create_cluster(simulator, *NOISE)
+    stalled = simulator.run(scenario)._replace(ending="stall", trace_digest="1")
+    with observe_task(simulator, [Cause("known", "", ("a",))] * has_hit) as builder:
+        builder.is_searching, event_count = is_searching, simulator.executed_event_count
+        builder.add_run(scenario, stalled, is_unique=True)
+    is_postponed = simulator.executed_event_count == event_count
+    assert is_postponed == (is_searching and has_hit)
+    assert scenario in builder.sink.list_kept_scenarios() or not is_postponed
