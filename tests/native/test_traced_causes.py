@@ -16,7 +16,7 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.grouping import can_share_id, compare_causes
 from forkhunt.model.scenario import Crash, Match, Pause
 from forkhunt.simulator.result import Hit
-from forkhunt.triage.attribution.traces import CLOSE_DISTANCE
+from forkhunt.triage.causes.spectra import CLOSE_DISTANCE
 from forkhunt.triage.detection.sink import collect_reports
 from forkhunt.triage.duplicates import DuplicateFinder
 from forkhunt.triage.replay.reproduction import attach_inputs, create_reproduction

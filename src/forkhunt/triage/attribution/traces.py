@@ -18,13 +18,12 @@ from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.behaviors import list_fork_violations
 from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.attribution.releases import ReleaseAttribution
-from forkhunt.triage.causes.spectra import Suspicion, collect_spectrum, measure_distance
+from forkhunt.triage.causes.spectra import CLOSE_DISTANCE, Suspicion, collect_spectrum, measure_distance
 from forkhunt.triage.detection.reports import find_report_evidence
 from forkhunt.triage.minimize.goals import DivergenceGoal
 
 # The limits of the classes of hits near one cause. A hit beyond the last, from every cause, is a candidate.
-_DISTANCES: Final = (4, 12, 25, 50)
-CLOSE_DISTANCE: Final = _DISTANCES[0]
+_DISTANCES: Final = (CLOSE_DISTANCE, 12, 25, 50)
 # Two bugs can run the same lines, so this share of the close samples is still analyzed.
 _CLOSE_SAMPLE_SHARE: Final = 0.25
 _LOCATED_KINDS: Final = ("client_failure", "violation", "self_contradiction", "self_disagreement")

@@ -5,8 +5,9 @@ A minimization supplies both kinds, as near neighbors of one another.
 
 import posixpath
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
+from operator import attrgetter
 from typing import Final, Literal, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -17,16 +18,32 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
 
+# Hits of one bug mostly lack less than this percentage of its lines.
+CLOSE_DISTANCE: Final = 4
 _FUNCTION_FEATURE_COUNT: Final = 3
 _MAX_FEATURE_COUNT: Final = 300
-# Each further function of one step loses this much of its score.
-_CALLEE_PENALTY: Final = 20
+# A cause whose best line has less weight, or a score under 80, can share all its lines with other bugs.
+_SPECIFIC_WEIGHT: Final = 500
+_MAX_UNSPECIFIC_DISTANCE: Final = 25
+# In points of a score. For each doubling of a function's size: a small one is mostly a helper.
+_SIZE_BONUS: Final = 5
+_OTHER_NODE_PENALTY: Final = 10
+# For each better function of the same step, which often only calls this one or is called by it.
+_SAME_STEP_PENALTY: Final = 10
+
+
+class _Line(NamedTuple):
+    """`key` is an even hash of `location`, whose function has `line_count` lines with code."""
+
+    key: int
+    line_count: int
+    location: Location
 
 
 class LineHit(NamedTuple):
     """The first execution of a line in a run, and all `nodes` that executed it."""
 
-    location: Location
+    line: _Line
     client: str
     time_ms: int
     nodes: set[int]
@@ -35,7 +52,7 @@ class LineHit(NamedTuple):
 # By feature: a hash of a line, whose lowest bit says whether the node had restarted.
 Spectrum = dict[int, LineHit]
 
-_LINE_KEYS: WeakKeyDictionary[BuildCode, list[int]] = WeakKeyDictionary()
+_LINES: WeakKeyDictionary[BuildCode, list[_Line]] = WeakKeyDictionary()
 
 
 def _get_function_key(location: Location) -> tuple[str, str]:
@@ -43,16 +60,20 @@ def _get_function_key(location: Location) -> tuple[str, str]:
     return posixpath.basename(location.file or ""), location.function
 
 
-def _load_line_keys(code: BuildCode) -> list[int]:
+def _load_lines(code: BuildCode) -> list[_Line]:
     """Lines count from the start of their function, so that releases share the keys of unchanged ones."""
-    if code not in _LINE_KEYS:
-        locations, first_lines = code.lines.locations, dict[tuple[str | None, str], int]()
-        for function, file, line, _ in sorted(locations, key=lambda item: item.line or 0):
-            first_lines.setdefault((file, function), line or 0)
-        offsets = ((item.line or 0) - first_lines[item.file, item.function] for item in locations)
-        names = map(repr, zip(map(_get_function_key, locations), offsets, strict=True))
-        _LINE_KEYS[code] = [2 * zlib.crc32(name.encode()) for name in names]
-    return _LINE_KEYS[code]
+    if code not in _LINES:
+        numbers = defaultdict(list)
+        for function, file, line, _ in code.lines.locations:
+            numbers[file, function].append(line or 0)
+        starts = {key: min(items) for key, items in numbers.items()}
+        _LINES[code] = lines = []
+        for item in code.lines.locations:
+            name = _get_function_key(item), (item.line or 0) - starts[item.file, item.function]
+            lines.append(
+                _Line(2 * zlib.crc32(repr(name).encode()), len(numbers[item.file, item.function]), item)
+            )
+    return _LINES[code]
 
 
 def collect_spectrum(simulator: Simulator, result: RunResult) -> Spectrum:
@@ -60,21 +81,22 @@ def collect_spectrum(simulator: Simulator, result: RunResult) -> Spectrum:
     spectrum: Spectrum = {}
     for step in result.code_steps:
         code = load_build_code(simulator, step.client)
-        keys, (locations, blocks) = _load_line_keys(code), (code.lines.locations, code.lines.blocks)
+        lines, blocks = _load_lines(code), code.lines.blocks
         for block in get_step_blocks(step).tolist():
             # The table's order varies between processes.
-            for index in sorted(blocks[block], key=keys.__getitem__):
-                feature = keys[index] + bool(step.restart_count)
-                if feature not in spectrum:
-                    spectrum[feature] = LineHit(locations[index], step.client, step.time_ms, set())
+            for line in sorted(map(lines.__getitem__, blocks[block]), key=attrgetter("key")):
+                if (feature := line.key + bool(step.restart_count)) not in spectrum:
+                    spectrum[feature] = LineHit(line, step.client, step.time_ms, set())
                 spectrum[feature].nodes.add(step.node)
     return spectrum
 
 
 def measure_distance(features: Features, spectrum: Spectrum) -> int:
-    """Return the percentage of the weight of `features` that `spectrum` lacks."""
+    """Return the percentage of `features`, by weight, that `spectrum` lacks, or more if unspecific."""
     missing_weight = sum(weight for feature, weight in features if feature not in spectrum)
-    return 100 * missing_weight // sum(weight for _, weight in features)
+    weights = [weight for _, weight in features]
+    min_distance = _MAX_UNSPECIFIC_DISTANCE * (_SPECIFIC_WEIGHT - max(weights)) // _SPECIFIC_WEIGHT
+    return max(min_distance, 100 * missing_weight // sum(weights))
 
 
 class Suspicion:
@@ -94,25 +116,29 @@ class Suspicion:
         """Return the best lines with their weights. A long function counts no more than a short one."""
         counts, features = Counter[tuple[str, str]](), []
         for feature in sorted(self._scores, key=lambda item: (-self._scores[item], item)):
-            counts[function := _get_function_key(self._minimal[feature].location)] += 1
+            counts[function := _get_function_key(self._minimal[feature].line.location)] += 1
             if counts[function] <= _FUNCTION_FEATURE_COUNT:
                 features.append((feature, 1 + self._scores[feature] ** 3 // 1000))
         return tuple(sorted(features[:_MAX_FEATURE_COUNT]))
 
     def list_locations(self, faulty_nodes: Collection[int]) -> tuple[CauseLocation, ...]:
-        """Return the best functions. In each step, the first one is where the path left the usual one."""
+        """Return the best functions, the earliest of equal ones first."""
 
-        def rank_feature(feature: int) -> tuple[int, bool]:
-            return -round(self._scores[feature], -1), self._minimal[feature].nodes.isdisjoint(faulty_nodes)
+        def compute_priority(feature: int) -> int:
+            hit = self._minimal[feature]
+            return (
+                self._scores[feature]
+                + _SIZE_BONUS * hit.line.line_count.bit_length()
+                - _OTHER_NODE_PENALTY * hit.nodes.isdisjoint(faulty_nodes)
+            )
 
         step_counts, ranked = Counter[int](), dict[tuple[str, str], tuple[int, CauseLocation]]()
-        for feature in sorted(self._scores, key=rank_feature):
-            (function, file, line, _), client, time_ms, _ = hit = self._minimal[feature]
-            if (key := _get_function_key(hit.location)) not in ranked:
-                score = self._scores[feature]
-                confidence: Literal["medium", "low"] = "medium" if score == 100 else "low"
-                location = CauseLocation(client, function, file, line, confidence)
-                ranked[key] = rank_feature(feature)[0] + _CALLEE_PENALTY * step_counts[time_ms], location
+        for feature in sorted(self._scores, key=compute_priority, reverse=True):
+            (_, _, location), client, time_ms, _ = self._minimal[feature]
+            if (key := _get_function_key(location)) not in ranked:
+                confidence: Literal["medium", "low"] = "medium" if self._scores[feature] == 100 else "low"
+                priority = compute_priority(feature) - _SAME_STEP_PENALTY * step_counts[time_ms]
+                ranked[key] = priority, CauseLocation(client, *location[:3], confidence)
                 step_counts[time_ms] += 1
-        best = sorted(ranked.values(), key=lambda item: item[0])[: tuning.MAX_LOCATION_COUNT]
+        best = sorted(ranked.values(), key=lambda item: -item[0])[: tuning.MAX_LOCATION_COUNT]
         return tuple(location for _, location in best)

@@ -6,10 +6,13 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.files.build_settings import read_settings
+from forkhunt.model.finding import KnownReport
 from forkhunt.model.requests import DaemonRequest, get_request
 from forkhunt.model.scenario import Submit
 from forkhunt.simulator.result import Hit, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator, suppress_step_errors
+from forkhunt.triage.causes.spectra import CLOSE_DISTANCE, collect_spectrum, measure_distance
+from forkhunt.triage.detection.variants import ReportFilter
 from forkhunt.triage.substitution import create_uniform_scenario
 
 # A value that depends on local state differs only with some timings. Most hits with faults are real forks,
@@ -42,6 +45,19 @@ def find_self_disagreement(
             divergences = simulator.run(scenario).divergences
         if divergences:
             return SelfDisagreement(client, scenario, divergences)
+    return None
+
+
+def match_self_disagreement(
+    simulator: Simulator, hit: Hit, report_filter: ReportFilter
+) -> KnownReport | None:
+    """Return the stored self-disagreement of the smallest side's build, if `hit` has its traced lines."""
+    client = min(hit.divergence.sides, key=lambda side: len(side.nodes)).clients[0]
+    identity = KnownReport("self_disagreement", client, client)
+    causes = (form.cause for form in report_filter.list_forms(identity) if form.cause)
+    for lines in (cause.traced_lines for cause in causes if cause.traced_lines and not hit.result.violations):
+        if measure_distance(lines, collect_spectrum(simulator, hit.result)) < CLOSE_DISTANCE:
+            return identity
     return None
 
 

@@ -35,7 +35,7 @@ from forkhunt.triage.detection.deviation_checks import (
 )
 from forkhunt.triage.detection.report_checks import ReportChecker
 from forkhunt.triage.detection.reports import ObservedReport, ReportEvidence
-from forkhunt.triage.detection.self_disagreement import find_self_disagreement
+from forkhunt.triage.detection.self_disagreement import find_self_disagreement, match_self_disagreement
 from forkhunt.triage.detection.stalls import Stall
 from forkhunt.triage.detection.variants import ReportFilter
 from forkhunt.triage.substitution import has_exact_shadows, replace_client
@@ -195,6 +195,10 @@ class ObservationSink:
 
     def check_self_disagreement(self, simulator: Simulator, hit: Hit) -> bool:
         """Test whether a build of `hit` diverges alone and without faults. A report then replaces `hit`."""
+        if identity := match_self_disagreement(simulator, hit, self.report_filter):
+            self.report_filter.count_untested(identity)
+            self._checker.kept_scenarios.append(hit.scenario)
+            return True
         is_suspected = any(
             known.kind == "self_disagreement" for known in self.report_filter.list_identities()
         )
