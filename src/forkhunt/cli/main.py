@@ -39,6 +39,7 @@ COMMANDS: Final = {
     "simulate": ("simulate:run_simulate", "Run one scenario, without a cluster."),
     "replay": ("replay:run_replay", "Run a bundle again, on its own builds or others."),
     "bisect": ("bisect:run_bisect", "Name the commit that brought a bundle's bug."),
+    "debug": ("debug:run_debug", "Let gdb attach to one node of a bundle, at the faulty step."),
     "minimize": ("minimize:run_minimize", "Shrink a bundle's scenario, and name its cause."),
     "explain": ("explain:run_explain", "Describe a bundle in one screen."),
 }
@@ -51,6 +52,7 @@ _SIMULATING_COMMANDS: Final = frozenset(
         "simulate",
         "replay",
         "bisect",
+        "debug",
         "minimize",
         "explain",
         "clients check",

@@ -221,14 +221,21 @@ def _omit_other_heights(line: str, heights: range) -> str:
     return "; ".join(parts + items[-1:])
 
 
+def find_last_event_count(focus: Focus, events: Sequence[TimelineEvent]) -> int | None:
+    """Return the event count after the faulty step, or else after the node's last of `events`."""
+    if focus.faulty_step is not None:
+        return focus.faulty_step.step.event_count
+    return next((event.event_count for event in reversed(events) if event.node == focus.node), None)
+
+
 def _format_commands(
     opened: OpenBundle, path: Path, focus: Focus, events: Sequence[TimelineEvent]
 ) -> TextSection:
     """The commands stop at the faulty step or else the node's last event, and at its rarest logged event."""
-    node, faulty = focus.node, focus.faulty_step
+    node = focus.node
     replay = f"forkhunt replay {shlex.quote(str(path))}{' --minimized' * opened.is_minimized}"
-    last = faulty.step if faulty else next((event for event in reversed(events) if event.node == node), None)
-    stop_option = f" --stop-at {last.event_count}" if last else ""
+    event_count = find_last_event_count(focus, events)
+    stop_option = f" --stop-at {event_count}" if event_count else ""
     commands = {"inspect:": f"--log {node}{stop_option} --trace trace.jsonl"}
     if rarest := find_rarest_event(events, node):
         commands[f"at {rarest.name}:"] = f"--log {node} --stop-at {rarest.event_count}"

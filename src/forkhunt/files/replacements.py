@@ -20,12 +20,14 @@ def parse_replacements(arguments: list[str]) -> dict[str, Build]:
     return replacements
 
 
-def replace_builds(builds: Mapping[str, Build], replacements: Mapping[str, Build]) -> dict[str, Build]:
+def replace_builds(
+    builds: Mapping[str, Build], replacements: Mapping[str, Build], *, allows_other_runtime: bool = False
+) -> dict[str, Build]:
     """Each replacement gets the settings of the build of its name, such as a daemon description."""
     for name, build in replacements.items():
         if name not in builds:
             raise InputError(f"--build {name}: expected one of the names {', '.join(builds)}")
-        if build.runtime != builds[name].runtime:
+        if build.runtime != builds[name].runtime and not allows_other_runtime:
             raise InputError(
                 f"--build {name}: expected a {builds[name].runtime} build, got a {build.runtime} one"
             )

@@ -5,7 +5,7 @@ import fcntl
 import mmap
 import os
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from typing import Final, NamedTuple
@@ -18,6 +18,8 @@ from forkhunt.runtimes.native.breakpoints import Breakpoints
 from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.functions import FunctionTable
 from forkhunt.runtimes.native.processor import replace_instructions
+from forkhunt.runtimes.native.sandbox import Sandbox
+from forkhunt.runtimes.native.scheduler import ThreadScheduler
 from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
 
 # A Python that was built against an old glibc has no names for seals.
@@ -55,6 +57,8 @@ class ExecutableImage:
         # Shared by the `SpinDetector` of each process.
         self.spin_addresses: set[int] = set()
         self.breakpoints: Breakpoints | None = None
+        # A debugger's callback for each process that has loaded the executable.
+        self.on_start: Callable[[Sandbox, ThreadScheduler], None] | None = None
         # Whether a daemon has had executable memory that is not from a file of the build.
         self.has_generated_code = False
         # Whether a step has failed far beyond its CPU time. Later steps are not given that much.

@@ -221,6 +221,8 @@ class Process:
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
         self._executable_base = base if command[0] == EXECUTABLE_PATH else None
+        if self._executable_base is not None and self._image.on_start is not None:
+            self._image.on_start(self._sandbox, self.scheduler)
 
     def get_hooks(self) -> Hooks:
         """Return the hooks in the build's executable, which the process must have started."""

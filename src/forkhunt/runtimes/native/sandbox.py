@@ -95,6 +95,8 @@ class Sandbox:
         self.pages = PageFlags()
         # Called whenever the process has run for a poll interval without a trap.
         self.on_poll_timeout: Callable[[], None] | None = None
+        # A debugger's replacement for `run_until_trap`. While it is set, the process outlives `close`.
+        self.tracer: Callable[[], None] | None = None
         with contextlib.ExitStack() as resources:
             try:
                 self._spawn(image_descriptor, resources)
@@ -209,6 +211,10 @@ class Sandbox:
         return descriptor
 
     def resume(self) -> None:
+        """Run the process until a trap that is not a debugger's."""
+        (self.tracer or self.run_until_trap)()
+
+    def run_until_trap(self) -> None:
         """Run the process until it traps. Raise ClientError if it dies or stays in a busy loop."""
         self.words[CLIENT_TURN] = 1
         self._wait_for_notification()
@@ -411,6 +417,8 @@ class Sandbox:
 
     def close(self) -> None:
         """Kill the process and release its descriptors."""
+        if self.tracer is not None:
+            return
         self._release()
         self.on_poll_timeout = None
         for view in (self.registers, self.frame, self.words):

@@ -1,0 +1,1 @@
+"""Lets gdb attach to one node of a replay (docs/debugging.md)."""
