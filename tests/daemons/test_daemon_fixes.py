@@ -222,13 +222,11 @@ def test_release_after_the_fix_of_one_of_two_disagreeing_builds_is_fixed(load_da
 
 
 @pytest.mark.parametrize(
-    ("old_shift", "macros", "expected"),
-    [(0, "", ["same_events"]), (7, "RARE_BUG ID_SHIFT=7", []), (0, "STEP_US=30000", [])],
+    ("old_shift", "macros"),
+    [(0, ""), (7, "RARE_BUG ID_SHIFT=7"), (0, "STEP_US=30000")],
     ids=["true_fix", "other_values", "other_times"],
 )
-def test_daemon_that_follows_the_old_run_and_gives_the_right_value_is_fixed(
-    load_daemons, old_shift, macros, expected
-):
+def test_daemon_that_follows_the_old_run_of_a_rare_bug_needs_a_closure(load_daemons, old_shift, macros):
     """The bug needs one wall clock, so no run with other timing shows it."""
     old = load_daemons("chain_bugs", "PLAIN_VALUES", "RELEASE=2 PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG")
     new = load_daemons(
@@ -237,7 +235,30 @@ def test_daemon_that_follows_the_old_run_and_gives_the_right_value_is_fixed(
         f"RELEASE=3 PLAIN_VALUES FAULT=WRONG_VALUE {macros}",
     )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
-    assert verify_first_hit(old, new, [scenario]).evidence == expected
+    result = verify_first_hit(old, new, [scenario])
+    assert not result.is_fixed
+    if not macros:
+        result.assert_needs_one_closure("weak_evidence")
+
+
+@pytest.mark.parametrize("fault", ["ABORT", "WRONG_VALUE"])
+@pytest.mark.parametrize(
+    ("macros", "codes"),
+    [("", []), ("RARE_BUG BOOT_US=1007000", ["ambiguous_hits"])],
+    ids=["true_fix", "kept"],
+)
+def test_fix_of_a_constant_bug_counts_only_with_the_events_of_the_old_run(load_daemons, fault, macros, codes):
+    """The constant bug spares only the wall clock of the rare one, and a daemon has no mask."""
+    options = f"PLAIN_VALUES FAULT={fault}"
+    old = load_daemons("chain_bugs", "PLAIN_VALUES", f"RELEASE=2 {options} RARE_BUG CONSTANT_BUG")
+    new = load_daemons("chain_bugs", "PLAIN_VALUES", f"RELEASE=3 {options} {macros}")
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    if fault == "WRONG_VALUE":
+        result = verify_first_hit(old, new, [scenario])
+    else:
+        [report] = old.run_scenarios([encode_scenario(scenario)], ()).reports
+        result = verify_report(report, old.simulator.builds, new.simulator.builds, "daemon")
+    assert result.codes == codes
 
 
 def test_dropping_the_faulty_release_for_one_of_the_old_campaign_is_a_fix(load_daemons):
@@ -260,18 +281,7 @@ def test_bug_that_returns_in_all_releases_of_a_campaign_reopens_its_finding(load
     assert set(reverted.codes) == {"substitution"} and not set(reverted.fix.keys) <= set(first.fix.keys)
 
 
-def create_limit(macros, reason):
-    return pytest.param(macros, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize(
-    "macros",
-    [
-        "FAULT_HEIGHT=6",
-        create_limit("FAULT_HEIGHT=40", "no variant has that many heights"),
-        create_limit("HIDDEN_ID_SHIFT=7", "no event or value shows the state that the bug needs"),
-    ],
-)
+@pytest.mark.parametrize("macros", ["FAULT_HEIGHT=6", "FAULT_HEIGHT=40", "HIDDEN_ID_SHIFT=7"])
 def test_daemon_that_follows_the_old_run_with_a_moved_bug_is_not_fixed(load_daemons, macros):
     bug = "PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
     old, new = (

@@ -169,7 +169,7 @@ def test_fix_can_add_an_earlier_checkpoint(verify_release):
 
 def test_fix_need_not_read_the_invalid_record_of_the_old_build(verify_release):
     result = verify_release(Skew(nodes=(1,), offset_ms=1), "faulty-record none", "correct-record none")
-    assert result.is_fixed
+    result.assert_needs_one_closure("weak_evidence")
 
 
 def verify_logged_failure(verify_release, mode, failure_line, pattern="FATAL: .*", old_pattern="FATAL: .*"):

@@ -55,7 +55,7 @@ def test_follower_of_a_leader_that_lost_committed_entries_breaks_no_rule(load_re
     assert {violation.client for violation in result.violations} == {"rust"}
 
 
-def test_fix_is_verified_although_the_next_release_writes_at_other_heights(load_release):
+def test_fix_has_evidence_although_the_next_release_writes_at_other_heights(load_release):
     old, new = load_release("raft-0.4.2"), load_release("raft-0.6.0")
     scenario = Scenario(
         version=1,
@@ -71,7 +71,9 @@ def test_fix_is_verified_although_the_next_release_writes_at_other_heights(load_
     )
     assert new.simulator.run(scenario).fired_rules == {0}
     form = old.run_scenarios([encode_scenario(scenario)], ()).candidates[0]
-    assert verify_finding(old, new, Cause("", "", ("rust",), is_fork=True), form).is_fixed
+    # This reason follows only evidence. The release has rewritten `Raft::new`, whose conditions look alike.
+    result = verify_finding(old, new, Cause("", "", ("rust",), is_fork=True), form)
+    assert result.codes == ["untested_trigger"]
 
 
 @pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])

@@ -19,26 +19,15 @@ from forkhunt.files.bundle import Bundle, write_bundle
 FREQUENT_CONDITION = "block->height == 7 && (block->parent_id.low & 0xF) != 0x8"
 
 
-@pytest.mark.parametrize(
-    "has_mask",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only a mask tells the hits of two bugs apart"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("has_mask", "code"), [(True, "weak_evidence"), (False, "untested_trigger")])
 def test_fix_of_a_bug_of_nearly_every_run_is_no_fix_of_a_rare_one(
-    load_builds, edit_patch, monkeypatch, has_mask
+    load_builds, edit_patch, monkeypatch, has_mask, code
 ):
     if not has_mask:
         monkeypatch.setattr("forkhunt.triage.verification.forms.get_inspectors", lambda _: {})
     frequent_bug = edit_patch("timestamp-reward", "block->timestamp % 20 == 13", FREQUENT_CONDITION)
     old, new = (load_builds("parent-id-reward", patch) for patch in (frequent_bug, "later-timestamp"))
-    assert verify_scenario(old, new).codes == ["weak_evidence"]
+    assert verify_scenario(old, new).codes == [code]
 
 
 @pytest.mark.parametrize("bug", ["trap-on-old-format", "reward-on-old-format"])

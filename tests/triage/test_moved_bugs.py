@@ -181,16 +181,14 @@ def test_fix_of_one_of_the_alternative_suspects_of_a_violation_is_fixed(
         assert verify_scenario(old, new, scenario, cause, culprit="malachite").is_fixed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="on every input tried, it acts as a true fix does"
-)
 def test_other_constant_is_no_fix_for_a_bug_of_one_amount(load_builds, edit_patch):
     amount = 123_457
     digest = (amount * 0x9E3779B97F4A7C15 % (1 << 64) >> 17) ^ amount
     new = load_builds(edit_patch("rare-credit", "31775541635117", str(digest)))
     if not create_engine("nerova", new).simulator.run(create_transfer_scenario(amount)).divergences:
         pytest.fail(f"the new builds must diverge for the amount {amount}")
-    assert not verify_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173)).is_fixed
+    result = verify_scenario(load_builds("rare-credit"), new, create_transfer_scenario(9173))
+    assert result.codes == ["untested_trigger"] and result.fix.reasons[0].fields == ()
 
 
 def test_timeout_that_moves_a_bug_beyond_all_variants_is_no_fix(load_builds, edit_patch):

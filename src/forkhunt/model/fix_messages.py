@@ -33,6 +33,14 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
         "the bug is gone from these runs, but it depends on timing, which a release can shift: the old "
         "builds show it in only {hit_count} of {run_count} runs with other seeds and clocks"
     ),
+    "ambiguous_hits": (
+        "the old builds show the symptom in {hit_count} of {run_count} runs with other seeds and clocks, and "
+        "the new builds in none, but those can be hits of another bug, and the release has other timing"
+    ),
+    "untested_trigger": (
+        "{clients} still has a condition that the bug needed, and no run of the new builds gave it the "
+        "result that it had in the old run"
+    ),
     "unverified_successor": "without the builds that keep the bug, {clients} is inconclusive ({codes})",
     "timeout": "the test did not finish within {timeout}",
 }
@@ -62,7 +70,8 @@ def format_fix_reason(reason: FixReason) -> str:
     }
     fields["clients"] = " and ".join(reason.clients) or "all builds"
     # A stored reason can lack a field that a later wording uses.
-    return _REASONS[reason.code].format_map(defaultdict(lambda: "?", fields))
+    text = _REASONS[reason.code].format_map(defaultdict(lambda: "?", fields))
+    return f"{text}: {fields['location']}" if "location" in fields else text
 
 
 def format_fix_evidence(evidence: FixEvidence) -> str:

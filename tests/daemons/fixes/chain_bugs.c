@@ -1,5 +1,6 @@
 // Finalizes a height every 20 ms. The chain's id is the wall clock of the first start, plus ID_SHIFT.
 // RARE_BUG needs one id, and FREQUENT_BUG one in three. Either makes FAULT happen at FAULT_HEIGHT.
+// CONSTANT_BUG does so for every id but that of RARE_BUG.
 // DAMAGING_BUG stores a flag for one id in three. It gives FAULT on any build with READS_DAMAGE.
 // With PLAIN_VALUES, nodes agree even if their wall clocks differ. HIDDEN_ID_SHIFT then changes no value.
 #include <fcntl.h>
@@ -15,6 +16,9 @@
 #ifndef HIDDEN_ID_SHIFT
 #define HIDDEN_ID_SHIFT 0
 #endif
+#ifndef BOOT_US
+#define BOOT_US 1000000
+#endif
 #ifndef STEP_US
 #define STEP_US 20000
 #endif
@@ -28,7 +32,7 @@ int main(void) {
     int file = open("/data/state", O_RDWR | O_CREAT, 0644);
     if (read(file, &state, sizeof state) != sizeof state) {
         struct timespec now;
-        usleep(1000000); // A skew starts after the first step.
+        usleep(BOOT_US); // A skew starts after the first step.
         clock_gettime(CLOCK_REALTIME, &now);
         state.id = (now.tv_sec - 1) % 100 * 1000 + now.tv_nsec / 1000000 + ID_SHIFT + HIDDEN_ID_SHIFT, state.height = 0;
     }
@@ -43,6 +47,9 @@ int main(void) {
 #endif
 #ifdef FREQUENT_BUG
         if (state.height == FAULT_HEIGHT && state.id % 3 == 1) FAULT;
+#endif
+#ifdef CONSTANT_BUG
+        if (state.height == FAULT_HEIGHT && state.id != 0) FAULT;
 #endif
 #ifdef DAMAGING_BUG
         state.is_damaged = state.id % 3 == 1;

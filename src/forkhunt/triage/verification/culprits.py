@@ -105,6 +105,13 @@ class Roles:
             for index in range(max(map(len, successors.values()), default=0))
         ]
 
+    def list_successions(self) -> list[tuple[str, str]]:
+        """Return each culprit with each new build that has to be free of its bug."""
+        if self.upgrades:
+            pairs = (pair for roles in self.list_substitutions() for pair in roles.items())
+            return list(dict.fromkeys(pair for pair in pairs if pair[0] in self.culprits))
+        return [(old, new) for old, successors in self._successors.items() for new in successors]
+
     def list_unchanged_builds(self) -> list[str]:
         """Return the new builds with a culprit's file and limits, unless a changed suspect can be faulty."""
         lineage = self._lineage

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from forkhunt.model import abi
-from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, DaemonEvent
+from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX
 from forkhunt.model.fixes import FixReason
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.requests import get_request
@@ -32,7 +32,7 @@ _VOTE_EVENT: Final = re.compile(r"prevote|precommit|leader|vote\d+")
 
 
 class ObservedRun(NamedTuple):
-    """A run. For daemons, `values` has when a node first reported each value, by node and height."""
+    """A run. `values` has when a node first reported each value, by node and height."""
 
     scenario: Scenario
     result: RunResult
@@ -60,8 +60,7 @@ def observe_run(simulator: Simulator, scenario: Scenario) -> ObservedRun:
             )
         return result
 
-    observers = [read_values] if simulator.protocol.has_connections else []
-    return ObservedRun(scenario, simulator.run(scenario, observers=observers), values)
+    return ObservedRun(scenario, simulator.run(scenario, observers=[read_values]), values)
 
 
 def _has_results(value: bytes) -> bool:
@@ -155,37 +154,47 @@ def _list_first_times(run: ObservedRun) -> dict[int, dict[bytes, int]]:
     return by_height
 
 
-def has_same_events(evidence: ReportEvidence | None, old: ObservedRun, new: ObservedRun) -> bool:
-    """Test whether daemons logged, wrote and reported the same in both runs, until `old` had `evidence`.
-
-    Each event must keep its millisecond, and a thread schedule depends only on system calls. So the new
-    builds were in the state of the old ones, and no shift in timing can have hidden the bug.
-    """
+def _find_end(evidence: ReportEvidence | None, old: ObservedRun) -> tuple[int, int | None]:
+    """Return the time at which `old` had `evidence`, and its height if that has several values."""
     old_times = _list_first_times(old)
-    if isinstance(evidence, Divergence):
-        times_ms = old_times.get(evidence.height, {})
-        end_ms = max(times_ms.get(side.value, old.result.duration_ms) for side in evidence.sides)
-    elif isinstance(evidence, ClientFailure | Violation):
-        end_ms = evidence.time_ms
-    else:
-        return False
+    height = getattr(evidence, "height", None)
+    if height is not None and len(times_ms := old_times.get(height, {})) > 1:
+        return sorted(times_ms.values())[1], height
+    last_ms = max((time_ms for times_ms in old_times.values() for time_ms in times_ms.values()), default=0)
+    return getattr(evidence, "time_ms", last_ms + 1), None
+
+
+def has_same_events(evidence: ReportEvidence | None, old: ObservedRun, new: ObservedRun) -> bool:
+    """Test whether the nodes logged and finalized the same in both runs, until `old` had `evidence`.
+
+    Each event must keep its millisecond. The release then has no visible shift in timing that could hide
+    the bug. It can still have changed a state that no event shows, so this alone is no evidence of a fix.
+    """
     # What a torn write leaves depends on its bytes, which no event has.
     if any(
         isinstance(rule, Crash) and (rule.disk == "tear" or rule.torn_writes) for rule in old.scenario.rules
     ):
         return False
-
-    def list_events(result: RunResult) -> list[DaemonEvent]:
-        """A log line can have the faulty value."""
-        events = (item for item in result.events if item.time_ms < end_ms)
-        return [item if item.is_file_operation else item._replace(detail="") for item in events]
-
-    # Other values, such as block ids, can be what the bug needs.
-    has_old_values = all(
-        value in old_times.get(height, ())
-        for height, values in _list_first_times(new).items()
-        for value, time_ms in values.items()
-        if time_ms < end_ms
+    end_ms, faulty_height = _find_end(evidence, old)
+    # A check of a write ends the run sooner if it passes.
+    end_ms = min(
+        [end_ms, *(item.time_ms for item in new.result.events if item.name.startswith(CHECK_PREFIX))]
     )
-    events = list_events(old.result)
-    return bool(events) and has_old_values and events == list_events(new.result)
+
+    def list_events(run: ObservedRun) -> list[object]:
+        """A log line can have the faulty value, and many fixes add a write or a sync."""
+        events = (item for item in run.result.events if item.time_ms < end_ms and not item.is_file_operation)
+        values = (
+            (node, height, value, time_ms)
+            for (node, height), times_ms in sorted(run.values.items())
+            for value, time_ms in sorted(times_ms.items())
+            if time_ms < end_ms and (faulty_height is None or height < faulty_height)
+        )
+        return [*(item._replace(detail="") for item in events), *values]
+
+    events = list_events(old)
+    if faulty_height is None:
+        return bool(events) and events == list_events(new)
+    # Another value, such as a block id, can be what the bug needs.
+    old_values, new_values = (_list_first_times(run).get(faulty_height, {}).keys() for run in (old, new))
+    return bool(new_values) and new_values <= old_values and events == list_events(new)

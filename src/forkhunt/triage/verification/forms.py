@@ -173,9 +173,14 @@ class FindingForm(Form):
         return None
 
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
-        if not (isinstance(hit.evidence, Divergence) and self._mask):
+        if not self._mask:
             return False
-        return not _is_removed(simulator, Hit(hit.scenario, hit.result, hit.evidence), self._mask)
+        if isinstance(hit.evidence, Divergence):
+            return not _is_removed(simulator, Hit(hit.scenario, hit.result, hit.evidence), self._mask)
+        with get_inspectors(simulator)[self._mask[0].client].apply_interventions(
+            simulator, self._mask
+        ) as masked:
+            return self.find_hit(masked, hit.scenario) is not None
 
     def _repeat_run(self) -> OldHit | None:
         result, reproduction = self.simulator.run(self.scenario), self._reproduction
@@ -232,10 +237,11 @@ class ReportForm(Form):
     def is_comparative(self) -> bool:
         return self._report.kind in COMPARATIVE_KINDS or self._report.symptom.stall_reason == "specific"
 
-    @property
+    @cached_property
     def has_mask(self) -> bool:
         # The mask of a failure can be that of an assertion, which hides any bug.
-        return self._report.form.is_exact and self._report.kind != "client_failure"
+        is_exact = self._report.form.is_exact and self._report.kind != "client_failure"
+        return is_exact and self.find_masked_hit(self.simulator, self.scenario) is not None
 
     def find_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
         hit = self._find_occurrence(Occurrence(simulator, self._report, scenario), simulator)
@@ -252,11 +258,7 @@ class ReportForm(Form):
 
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
         occurrence = Occurrence(simulator, self._report, hit.scenario)
-        return self._is_removed_by_mask and not occurrence.is_removed_by([self._report.form])
-
-    @cached_property
-    def _is_removed_by_mask(self) -> bool:
-        return self.has_mask and self.find_masked_hit(self.simulator, self.scenario) is not None
+        return self.has_mask and not occurrence.is_removed_by([self._report.form])
 
     def has_problem(
         self, simulator: Simulator, scenario: Scenario, result: RunResult, roles: Collection[str]

@@ -62,7 +62,7 @@ def verify_bundle(
         closing(TrialPool(runner, bundle.builds, process_count, on_trial)) as pool,
         observe_task(simulator, earlier_causes=runner.causes) as builder,
     ):
-        return verify_fix(runner, builder, pool.map_trials)
+        return verify_fix(runner, builder, pool.map_trials, has_locations=True)
 
 
 def replay_bundle(

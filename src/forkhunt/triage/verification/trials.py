@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from itertools import count
 from random import Random
 from typing import Literal, NamedTuple
 
@@ -19,6 +20,8 @@ from forkhunt.observers.constants import load_dictionary
 from forkhunt.runtimes.work_clock import WorkBudget, exclude_work
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
+from forkhunt.triage.budgets import take_within_work
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.replay.reproduction import find_divergence
 from forkhunt.triage.substitution import list_scenario_clients
@@ -30,6 +33,7 @@ from forkhunt.triage.verification.exercise import OldHit, has_same_events, list_
 from forkhunt.triage.verification.forms import FindingForm, Form, ReportForm
 from forkhunt.triage.verification.problems import ProblemFilter
 from forkhunt.triage.verification.rerun import bind_all_roles
+from forkhunt.triage.verification.triggers import TriggerChecker, generate_small_scenario
 
 
 class Trial(NamedTuple):
@@ -176,6 +180,32 @@ class TrialRunner:
                     reasons.append(FixReason("substitution", cluster.successors))
         return reasons
 
+    def cover_triggers(self, form_index: int, triggers: TriggerChecker) -> list[FixReason]:
+        """Run scenarios until they have taken all `triggers` of one form. Return their problems."""
+        assert self._filter is not None
+        simulator, parents = self.comparison.simulator, self.list_parents(form_index)
+        for cluster in self._list_clusters(form_index, self.forms[form_index].scenario):
+            with suppress(InputError):
+                triggers.run_scenario(cluster.simulator, cluster.scenario)
+        for number in take_within_work(count(), tuning.MAX_TRIGGER_SEARCH_WORK):
+            # Ordinary runs take most outcomes, which spares each of those an experiment.
+            is_early = number < tuning.EARLY_TRIGGER_VARIANT_COUNT
+            if not any(triggers.untested.values() if is_early else triggers.list_triggers()):
+                break
+            random = self._create_random(Trial("search", form_index, -1 - number), simulator)
+            with suppress(InputError):
+                # A corrected limit needs inputs beyond it, which no variant may have.
+                variant = (
+                    NeighborGenerator(random, simulator, parents).generate_variant()
+                    if number % 2 == 0
+                    else generate_small_scenario(random, simulator)
+                )
+                if triggers.run_scenario(simulator, variant) and (
+                    problems := self._filter.check_run(simulator, variant, simulator.run(variant))
+                ):
+                    return problems
+        return []
+
     def run_trial(self, trial: Trial) -> TrialResult:
         """Run `trial`. A variant that the plug-in or a runtime refuses has no result."""
         assert self._filter is not None
@@ -214,8 +244,7 @@ class TrialRunner:
         if (hit := self._find_old_hit(trial)) is None:
             return TrialResult()
         form, protocol = self.forms[trial.form_index], self.comparison.simulator.protocol
-        is_following = protocol.has_connections and trial.kind == "recorded"
-        old_run = observe_run(form.simulator, hit.scenario) if is_following else None
+        old_run = observe_run(form.simulator, hit.scenario) if trial.kind == "recorded" else None
         rule_indexes = form.hit.result.fired_rules if form.hit else ()
         missed: dict[str, list[FixReason]] = {}
         following: set[str] = set()

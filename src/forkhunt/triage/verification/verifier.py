@@ -19,6 +19,7 @@ from forkhunt.triage.unit_result import UnitResultBuilder
 from forkhunt.triage.verification.rerun import skip_rejected_scenario
 from forkhunt.triage.verification.shadow_checks import ShadowChecker
 from forkhunt.triage.verification.trials import Trial, TrialResult, TrialRunner
+from forkhunt.triage.verification.triggers import TriggerChecker
 
 # Yields the results in order, and may run trials ahead of the caller. The trials can be endless.
 TrialMap = Callable[[Iterable[Trial]], Iterator[TrialResult]]
@@ -27,7 +28,8 @@ TrialMap = Callable[[Iterable[Trial]], Iterator[TrialResult]]
 class _Verification:
     """The state of one test. Each step adds to `_reasons` or `_evidence`."""
 
-    def __init__(self, runner: TrialRunner, map_trials: TrialMap) -> None:
+    def __init__(self, runner: TrialRunner, map_trials: TrialMap, has_locations: bool) -> None:
+        self._has_locations = has_locations
         self._runner, self._map_trials, self._request = runner, map_trials, runner.request
         self._reasons: list[FixReason] = []
         self._evidence: list[FixEvidence] = []
@@ -105,7 +107,7 @@ class _Verification:
             self._add_observations(self._runner.list_returns(index))
             self._evidence.append(FixEvidence("accepted"))
         elif len(self._reasons) == reason_count and not self._has_problem:
-            outcome = self._find_obstacle(index) or self._find_evidence(index, shadows)
+            outcome = self._find_obstacle(index) or self._weigh_evidence(index, shadows)
             if isinstance(outcome, FixEvidence):
                 self._evidence.append(outcome)
             elif not self._has_problem:
@@ -136,7 +138,27 @@ class _Verification:
             return [FixReason("missing_sanitizer", tuple(sorted(plain)))] if plain else []
         return []
 
-    def _find_evidence(self, index: int, shadows: ShadowChecker) -> FixEvidence | list[FixReason]:
+    def _weigh_evidence(self, index: int, shadows: ShadowChecker) -> FixEvidence | list[FixReason]:
+        """Return the evidence of one form, unless a successor has kept a trigger that no run takes."""
+        runner, budget = self._runner, WorkBudget(0)
+        triggers = TriggerChecker(runner.comparison, runner.forms[index], runner.roles[index])
+        self._work += budget.spent
+        evidence = self._find_evidence(index, shadows, has_known_triggers=triggers.is_complete)
+        if not isinstance(evidence, FixEvidence):
+            return evidence
+        budget = WorkBudget(0)
+        self._add_problems(runner.cover_triggers(index, triggers))
+        untested = next(triggers.list_triggers(), None)
+        self._work += budget.spent
+        if untested is None:
+            return evidence
+        name, outcome = untested
+        fields = (("location", outcome.condition.location.format_text()),) if self._has_locations else ()
+        return [FixReason("untested_trigger", (name,), fields)]
+
+    def _find_evidence(
+        self, index: int, shadows: ShadowChecker, *, has_known_triggers: bool
+    ) -> FixEvidence | list[FixReason]:
         """Return the first kind of evidence that one form has, or else what it lacks."""
         form, recorded = self._runner.forms[index], next(self._run_trials([Trial("recorded", index)]), None)
         if recorded is None:
@@ -150,15 +172,16 @@ class _Verification:
         hits = [result for result in results if result.is_hit]
         missed = [result.missed_inputs for result in hits if result.missed_inputs]
         min_count = tuning.CONCLUSIVE_HIT_COUNT if form.has_broken_rule else tuning.MIN_TIMING_HIT_COUNT
+        counts = ("hit_count", len(hits)), ("run_count", len(results))
         if len(hits) >= min_count and 2 * len(missed) <= len(hits):
-            return FixEvidence("timing_independent", len(hits), len(results))
-        if recorded.has_same_events:
-            return FixEvidence("same_events")
+            # The hits can be those of a frequent bug, while a shift in timing hides the recorded one.
+            if has_known_triggers or form.has_mask or recorded.has_same_events:
+                return FixEvidence("timing_independent", len(hits), len(results))
+            return [FixReason("ambiguous_hits", fields=counts)]
         if not self._has_problem and form.has_mask and (evidence := self._count_masked_hits(index)):
             return evidence
         if 2 * len(missed) > len(hits):
             return list(missed[0])
-        counts = ("hit_count", len(hits)), ("run_count", len(results))
         return [*(() if hits else recorded.missed_inputs), FixReason("weak_evidence", fields=counts)]
 
     def _count_masked_hits(self, index: int) -> FixEvidence | None:
@@ -219,11 +242,16 @@ def add_unverified_successors(fix: FixResult, other_fix: FixResult, builds: Mapp
 
 
 def verify_fix(
-    runner: TrialRunner, builder: UnitResultBuilder, map_trials: TrialMap | None = None
+    runner: TrialRunner,
+    builder: UnitResultBuilder,
+    map_trials: TrialMap | None = None,
+    *,
+    has_locations: bool = False,
 ) -> FixResult:
     """Test whether the target of `runner` is fixed on its new builds. `builder` must know `runner.causes`.
 
     By default all trials run in this process, and `builder` then has every problem that they showed.
+    `has_locations` adds source lines to reasons, which not every reader of a cluster may see.
     """
-    verification = _Verification(runner, map_trials or (lambda trials: map(runner.run_trial, trials)))
-    return verification.run_steps(builder)
+    map_trials = map_trials or (lambda trials: map(runner.run_trial, trials))
+    return _Verification(runner, map_trials, has_locations).run_steps(builder)

@@ -1,0 +1,130 @@
+"""Looks for a condition that made the old run fail, and that a successor has kept without any run taking it.
+
+A release that moves a bug to other inputs, or hides it behind other timing, passes every run as a true fix
+does. Only its code differs (journal/decisions/untested-triggers.md).
+"""
+
+from collections.abc import Iterable, Iterator
+from random import Random
+from typing import Final
+
+from forkhunt.fuzzer.generator import Generator
+from forkhunt.model.failures import list_failure_frames
+from forkhunt.model.scenario import Scenario
+from forkhunt.model.work import SearchOptions
+from forkhunt.runtimes.wasm import conditions
+from forkhunt.runtimes.wasm.conditions import Outcome
+from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
+from forkhunt.runtimes.wasm.runtime import WasmRuntime
+from forkhunt.runtimes.work_clock import exclude_work
+from forkhunt.simulator.result import ClientFailure
+from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
+from forkhunt.triage.verification.build_comparison import BuildComparison
+from forkhunt.triage.verification.culprits import Roles
+from forkhunt.triage.verification.exercise import list_missed_inputs, observe_run
+from forkhunt.triage.verification.forms import Form
+
+# The analysis of a finding has compiled this variant of a build already.
+_PROBES: Final = Probes.COMPARISONS | Probes.STORES | Probes.CALLS
+_SMALL_OPTIONS: Final = SearchOptions(node_counts=(4,), node_count_weights=(1,), heights=6)
+
+
+@exclude_work()
+def _load_probed_runtimes(simulator: Simulator, names: Iterable[str]) -> dict[str, ProbedRuntime]:
+    runtimes = ((name, simulator.runtimes[name]) for name in names)
+    return {
+        name: ProbedRuntime(runtime.build, _PROBES, fuel_limit=tuning.MAX_STEP_FUEL)
+        for name, runtime in runtimes
+        if isinstance(runtime, WasmRuntime)
+    }
+
+
+def _collect_outcomes(runtime: ProbedRuntime) -> set[Outcome]:
+    return conditions.collect_outcomes(runtime.build, runtime.tables.comparison_counts)
+
+
+def generate_small_scenario(random: Random, simulator: Simulator) -> Scenario:
+    """Return a scenario that is unrelated to any item."""
+    generator = Generator(random, simulator.protocol, simulator.client_names, _SMALL_OPTIONS)
+    return generator.generate_scenario(generator.choose_node_count())
+
+
+class TriggerChecker:
+    """A *trigger* is an outcome of a comparison in a culprit, without which `form` does not show its item.
+
+    `untested` has, by successor and by its outcome, the culprit and the outcome that this one stands for.
+    """
+
+    def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
+        self._form, self._simulator, lineage = form, comparison.simulator, comparison.lineage
+        pairs = [(old, new) for old, new in roles.list_successions() if new not in lineage.list_copies(old)]
+        self._old = _load_probed_runtimes(form.simulator, dict.fromkeys(old for old, _ in pairs))
+        self._new = _load_probed_runtimes(self._simulator, dict.fromkeys(new for _, new in pairs))
+        self._old_simulator = form.simulator.copy_with_runtimes(self._old)
+        self._triggers: dict[tuple[str, Outcome], bool] = {}
+        self.untested: dict[str, dict[Outcome, tuple[str, Outcome]]] = {name: {} for name in self._new}
+        # Whether a successor that has kept a trigger would be noticed.
+        self.is_complete = bool(pairs) and bool(self._old) and self._is_shown()
+        if not self.is_complete:
+            return
+        for old, new in pairs:
+            if old not in self._old or new not in self._new:
+                self.is_complete = False
+                continue
+            outcomes = _collect_outcomes(self._old[old])
+            kept = conditions.map_outcomes(self._old[old].build, outcomes, self._new[new].build)
+            self.is_complete &= 2 * len(kept) >= len(outcomes)
+            self.untested[new] |= {
+                other: (old, outcome)
+                for outcome, other in kept.items()
+                if not self._is_assertion(outcome, other)
+            }
+
+    def run_scenario(self, simulator: Simulator, scenario: Scenario) -> bool:
+        """Run `scenario` on `simulator`. Return whether it took an untested outcome."""
+        count = sum(map(len, self.untested.values()))
+        # Among old builds, a successor has the name of its predecessor.
+        probed = {self._simulator.digests[name]: runtime for name, runtime in self._new.items()}
+        runtimes = {name: probed[digest] for name, digest in simulator.digests.items() if digest in probed}
+        simulator.copy_with_runtimes(runtimes).run(scenario)
+        for name, runtime in self._new.items():
+            for outcome in _collect_outcomes(runtime):
+                self.untested[name].pop(outcome, None)
+        return sum(map(len, self.untested.values())) < count
+
+    def list_triggers(self) -> Iterator[tuple[str, Outcome]]:
+        """Yield each untested outcome that stands for a trigger, with its successor. Forget the others."""
+        for name, outcomes in self.untested.items():
+            for outcome, origin in sorted(outcomes.items(), key=repr):
+                if origin not in self._triggers:
+                    self._triggers[origin] = self._is_trigger(*origin)
+                if self._triggers[origin]:
+                    yield name, outcome
+
+    def _is_shown(self) -> bool:
+        return self._form.find_hit(self._old_simulator, self._form.scenario) is not None
+
+    def _is_assertion(self, outcome: Outcome, kept_outcome: Outcome) -> bool:
+        """A fix keeps the check that detected its bug, and no run then fails that check."""
+        failure, location = self._form.hit and self._form.hit.evidence, outcome.condition.location
+        return (
+            isinstance(failure, ClientFailure)
+            and outcome.condition.constants == kept_outcome.condition.constants
+            and any(f" {location.function} " in f"{frame} " for frame in list_failure_frames(failure.message))
+        )
+
+    def _is_trigger(self, culprit: str, outcome: Outcome) -> bool:
+        """Test whether the opposite of `outcome` removes the item, and the nodes still get past it."""
+        hit, runtime, simulator = self._form.hit, self._old[culprit], self._old_simulator
+        assert hit is not None
+        conditions.invert_outcome(runtime.build, outcome, runtime.tables.comparison_switches)
+        try:
+            if self._is_shown():
+                return False
+            run = observe_run(simulator, hit.scenario)
+        finally:
+            runtime.clear_switches()
+        return {item.node for item in run.result.failures} <= {
+            item.node for item in hit.result.failures if item != hit.evidence
+        } and not list_missed_inputs(simulator.protocol, hit, run, (), ())
