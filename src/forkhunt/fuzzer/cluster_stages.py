@@ -15,6 +15,7 @@ from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.deep_generator import generate_deep_scenario
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients
+from forkhunt.fuzzer.lags import extend_lag
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.fuzzer.steering import choose_retry
 from forkhunt.fuzzer.unit import SearchUnit, Trial
@@ -163,6 +164,8 @@ class DaemonStage(ClusterStage):
     """Runs described daemons, in series: of new scenarios, and of extensions of a parent with rare code."""
 
     _is_guided_series = False
+    # It extends a run that lagged, and interrupts the series. It is not followed up itself.
+    _follow_up: Scenario | None = None
 
     @cached_property
     def _series(self) -> DaemonGenerator:
@@ -173,6 +176,8 @@ class DaemonStage(ClusterStage):
         return CodeSearch(self._generator, self._unit.code_corpus)
 
     def draw_scenario(self) -> Scenario:
+        if self._follow_up:
+            return self._follow_up
         if self._code_search.has_extensions:
             return self._code_search.generate_extension()
         self._is_guided_series = not self._series.has_extensions and self._prefers_parent()
@@ -195,6 +200,7 @@ class DaemonStage(ClusterStage):
     def _run_scenario(self, scenario: Scenario, *, has_shadows: bool) -> Trial:
         trial = super()._run_scenario(scenario, has_shadows=has_shadows)
         is_new = self._unit.code_corpus.add_run(*trial)
+        self._follow_up = None if self._follow_up else extend_lag(self._generator, *trial)
         if self._is_guided_series:
             self._code_search.add_run(*trial, is_new=is_new)
         else:

@@ -26,7 +26,7 @@ _EXTENSION_COUNT: Final = 8
 # The work that a step starts can go on for a few latencies.
 _ACTIVITY_MS: Final = ROUND_MS // 8
 _PREFERENCE_FACTOR: Final = 3
-_MUTATION_PROBABILITY: Final = 0.1
+_MUTATION_PROBABILITY: Final = 0.2
 # From a lost heartbeat to the timeouts after which a daemon gives up a transfer.
 _OUTAGE_WEIGHTS: Final = {ROUND_MS // 4: 3, ROUND_MS: 5, 3 * ROUND_MS: 5, 8 * ROUND_MS: 2, 24 * ROUND_MS: 1}
 
@@ -158,13 +158,26 @@ class CodeSearch:
         identities = [*range(len(scenario.clients)), *scenario.twins]
         return step._replace(node=identities[step.node])
 
+    def _change_requests(self, scenario: Scenario, result: RunResult) -> Scenario:
+        """Keep all faults, and change the state that they meet, mostly by requests around one of them."""
+        random, requests = self._random, self._generator.requests
+        times = [
+            time_ms
+            for index, time_ms in sorted(result.rule_start_times.items())
+            if not isinstance(scenario.rules[index], Submit)
+        ]
+        if not times or random.random() < 1 / 3:
+            return requests.mutate_request(scenario)
+        offset_ms = random.choice((-random.randint(1, _ACTIVITY_MS), random.randint(0, 2 * ROUND_MS)))
+        return requests.add_requests(scenario, Match(time_ms=max(1, random.choice(times) + offset_ms)))
+
     def generate_extension(self) -> Scenario:
         """Return the next scenario of the current series."""
         assert self._parent is not None
         random, requests, (scenario, result) = self._random, self._generator.requests, self._parent
         self._remaining_count -= 1
         if requests.has_requests and random.random() < _MUTATION_PROBABILITY:
-            return requests.mutate_request(scenario)
+            return self._change_requests(scenario, result)
         step = self._choose_step(scenario, result)
         # Later rules select events that the new fault shifts or removes, and a shorter run is cheaper.
         if random.random() < tuning.USUAL_PROBABILITY:

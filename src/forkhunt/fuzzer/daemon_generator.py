@@ -10,13 +10,14 @@ from forkhunt.fuzzer.event_faults import ROUND_MS, EventFaultGenerator, take_min
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
 from forkhunt.fuzzer.operations import add_member_changes, add_rolling_restart, make_graceful
-from forkhunt.model.groups import shuffle_nodes
+from forkhunt.model.groups import shuffle_nodes, sort_nodes
 from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.result import RunResult
 
 # A run of one node costs a quarter of an ordinary one.
 _SINGLE_NODE_PROBABILITY: Final = 0.3
+_RESTARTED_QUORUM_PROBABILITY: Final = 0.3
 
 
 class DaemonGenerator:
@@ -104,7 +105,26 @@ class DaemonGenerator:
         scenario = self._add_operations(scenario, height, has_upgrade=has_upgrade)
         if self._has_workload and random.random() < tuning.EVEN_PROBABILITY:
             return scenario
-        return add_rules(scenario, [self._generate_outage(scenario, height + 1)])
+        outage = self._generate_outage(scenario, height + 1)
+        if random.random() < _RESTARTED_QUORUM_PROBABILITY:
+            return self._restart_quorum(scenario, outage, height + 1)
+        return add_rules(scenario, [outage])
+
+    def _restart_quorum(self, scenario: Scenario, outage: Crash | Partition, height: int) -> Scenario:
+        """Restart the other nodes within a longer `outage`, which begins at `height`.
+
+        They lose the entries that they kept only in memory, or write a snapshot as they stop. Whatever their
+        limits are, the absent nodes then often need a state transfer.
+        """
+        random, field = self._random, "down_ms" if isinstance(outage, Crash) else "duration_ms"
+        outage = structs.replace(outage, **{field: getattr(outage, field) + 3 * ROUND_MS})
+        height = random.randint(height + 2, max(scenario.heights, height + 5))
+        nodes = sort_nodes(set(range(len(scenario.clients))) - set(outage.nodes))
+        restart = Crash(at=Match(height), nodes=nodes, down_ms=1, disk="cache")
+        if random.random() < tuning.EVEN_PROBABILITY:
+            restart = make_graceful(random, restart)
+        scenario = structs.replace(scenario, heights=max(scenario.heights, height + 2))
+        return add_rules(scenario, [outage, restart])
 
     def _add_operations(self, scenario: Scenario, height: int, *, has_upgrade: bool) -> Scenario:
         """Add what an operator does from `height` on: often nothing, unless there is an upgrade to test."""

@@ -74,6 +74,9 @@ class RequestGenerator:
             if random.random() < tuning.EVEN_PROBABILITY
         }
 
+    def _is_write(self, name: str) -> bool:
+        return bool(self.templates[name].keys or self.templates[name].check)
+
     def _add_burst(
         self,
         scenario: Scenario,
@@ -92,7 +95,7 @@ class RequestGenerator:
             rules.append(Submit(at=at, node=random.choice(targets), transaction=request))
             delay_ms += random.randint(0, 2 * gap_ms)
         # Writes use up heights, and the run must go on after them.
-        write_count = sum(bool(self.templates[name].keys or self.templates[name].check) for name in names)
+        write_count = sum(map(self._is_write, names))
         return structs.replace(add_rules(scenario, rules), heights=scenario.heights + write_count)
 
     def add_workload(self, scenario: Scenario) -> Scenario:
@@ -119,6 +122,11 @@ class RequestGenerator:
         if not mix or self._random.random() < tuning.EVEN_PROBABILITY:
             mix = self._choose_mix()
         return self._add_burst(scenario, at, mix, self._pin_variables(), self._random.randint(1, 4), nodes)
+
+    def add_writes(self, scenario: Scenario, at: Match) -> Scenario:
+        """Return `scenario` with a burst at `at`, of the templates that change keys if there are any."""
+        mix = {name: weight for name, weight in self._weights.items() if self._is_write(name)}
+        return self._add_burst(scenario, at, mix or self._weights, {}, _BURST_SIZES[1])
 
     def mutate_request(self, scenario: Scenario) -> Scenario:
         """Change one request's values, template, node or time, repeat it, or add others beside it."""
