@@ -4,8 +4,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from forkhunt.model.description import LogPatterns
 from forkhunt.model.failures import get_backtrace, list_failure_frames
+from forkhunt.model.finding import Report
 from forkhunt.runtimes.native.console import Console
+from forkhunt.simulator.result import ClientFailure, RunResult
+from forkhunt.triage.detection.reports import find_report_evidence, identify_failure
 
 
 @pytest.mark.parametrize("first_line", [b"", b"INFO main.c:9: the panic handler is set\n"])
@@ -32,3 +36,24 @@ def test_rust_panics_at_one_position_differ_by_their_message():
 def test_rust_assertions_at_one_position_differ_by_their_operands():
     header = "exit\nlog: thread 'main' panicked at main.rs:9:5:\nlog: assertion `left == right` failed\nlog: "
     assert get_backtrace(f"{header}  left: Err(Corrupt)") != get_backtrace(f"{header}  left: Err(Missing)")
+
+
+def test_panics_that_differ_only_in_a_hash_are_one_report():
+    def identify(text):
+        console = Console(Mock(log_patterns=LogPatterns()), Mock())
+        console.append_log(f"panic: {text}\n".encode())
+        return identify_failure(ClientFailure(0, "a", 0, console.describe_failure("exited with status 2")))
+
+    hashes = "148FE9823215", "F7495CF0AB12", "1234567890AB", "9f2c51aa"
+    assert len({identify(f"block :1:{text} of key{{{text}}} is invalid") for text in hashes}) == 1
+    assert identify("Need a block") != identify("Need a vote")
+
+
+def test_stored_report_with_a_hash_in_its_key_is_still_shown():
+    message = "exited with status 2: panic: block :1:148FE9823215 is invalid"
+    report = Report("client_failure", f"a: {message}", "a", message, b"")
+    failure = ClientFailure(0, "a", 0, message.replace("148F", "F749"))
+    result = RunResult(*[()] * (len(RunResult._fields) - len(RunResult._field_defaults)))._replace(
+        failures=(failure,)
+    )
+    assert find_report_evidence(Mock(), result, report) == failure

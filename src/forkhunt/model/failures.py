@@ -9,6 +9,8 @@ LOGGED_FAILURE: Final = "logged a failure"
 _SOURCE_POSITION: Final = re.compile(r"[\w-]+\.[a-z]{1,4}:\d+")
 # Numbers, addresses and hashes, which differ between failures of one cause.
 _VALUE: Final = re.compile(r"\b(0x)?[0-9a-f]*[0-9][0-9a-f]*\b", re.IGNORECASE)
+# A native runtime has already put N in place of any digits at the start.
+_HASH: Final = re.compile(r"\b(?:N[0-9a-f]{4,}|N[0-9A-F]+|[0-9a-fA-F]{8,})\b")
 _IDENTIFIER: Final = re.compile(r"[A-Za-z_]\w*")
 _TOP_DIRECTORY: Final = re.compile(r" \((/?[^/()]+)/")
 # A function with a reserved name, such as a sanitizer's, has no bug of its own.
@@ -24,6 +26,11 @@ _DEFAULT_FRAME_COUNT: Final = 6
 def mask_values(text: str) -> str:
     """Return `text` with N in place of each number."""
     return _VALUE.sub("N", text)
+
+
+def get_failure_label(message: str) -> str:
+    """Return the first line of `message`, with N in place of each hash or key. A label stays as it is."""
+    return _HASH.sub("N", message.partition("\n")[0])
 
 
 def _list_frames(message: str) -> list[str]:

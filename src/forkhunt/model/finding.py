@@ -10,7 +10,7 @@ from forkhunt.model.behavior import Behavior
 from forkhunt.model.blame import Blame, BlameBasis, format_clients
 from forkhunt.model.code_path import CodePath
 from forkhunt.model.evidence import BrokenRule, CauseLocation, Evidence, Features, Intervention
-from forkhunt.model.failures import get_backtrace, list_failure_frames
+from forkhunt.model.failures import get_backtrace, get_failure_label, list_failure_frames
 from forkhunt.model.isolation import InspectedRank, RuleRank
 from forkhunt.model.scenario import Record
 from forkhunt.model.symptom import ReportSymptom, decode_symptom
@@ -212,8 +212,11 @@ class Report(Record):
 
     @property
     def symptom(self) -> ReportSymptom:
-        """The structure of `key`."""
-        return self.identity.symptom
+        """The structure of `key`, without the hashes that earlier releases kept in that of a failure."""
+        symptom = self.identity.symptom
+        if self.kind in ("client_failure", "slow_step") and symptom.label is not None:
+            return symptom._replace(label=get_failure_label(symptom.label))
+        return symptom
 
     @property
     def culprits(self) -> tuple[str, ...]:

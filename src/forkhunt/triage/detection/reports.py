@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 from forkhunt.model.behavior import Deviation, ValueDifference
 from forkhunt.model.blame import BlameBasis
-from forkhunt.model.failures import get_backtrace, list_failure_frames
+from forkhunt.model.failures import get_backtrace, get_failure_label, list_failure_frames
 from forkhunt.model.finding import KnownReport, Report, ReportKind
 from forkhunt.model.identity import encode_behavior
 from forkhunt.model.scenario import Scenario
@@ -100,8 +100,8 @@ def identify_difference(difference: ValueDifference) -> KnownReport:
 
 def identify_failure(failure: ClientFailure) -> KnownReport:
     """Return the identity of the report on `failure`."""
-    first_line = failure.message.partition("\n")[0]
-    return _identify_symptom("client_failure", ReportSymptom((failure.client,), first_line))
+    label = get_failure_label(failure.message)
+    return _identify_symptom("client_failure", ReportSymptom((failure.client,), label))
 
 
 def identify_violation(violation: Violation) -> KnownReport:
@@ -198,6 +198,8 @@ def find_report_evidence(scenario: Scenario, result: RunResult, report: Report) 
         reason, blame = report.symptom.stall_reason or "protocol", report.blame or "undecided"
         return Stall(reason, report.named_clients, scenario, result, blame)
     identity = "client_failure" if report.kind == "slow_step" else report.kind, report.key
+    if identity[0] == "client_failure":
+        identity = identity[0], encode_symptom(report.symptom)
     shown = [
         evidence for other, evidence in list_evident_reports(result) if (other.kind, other.key) == identity
     ]
