@@ -15,7 +15,7 @@ from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
 from forkhunt.model.membership import has_valid_changes, list_joining_nodes
 from forkhunt.model.requests import Request
-from forkhunt.model.scenario import Crash, Join, Leave, Match, Partition, Scenario, Submit
+from forkhunt.model.scenario import Crash, Join, Leave, Match, Partition, Scenario, Submit, Suspend
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, format_scenario
 from forkhunt.model.upgrades import list_fired_upgrades
 from forkhunt.simulator.simulator import create_simulator
@@ -117,6 +117,20 @@ def test_joining_node_starts_at_its_rule_and_catches_up_from_a_snapshot(raft):
     assert list_nodes(result, "snapshot_install") == [3]
     assert len(list_nodes(result, "reply.join")) == 1
     assert result.finalized_heights[3] >= 11
+
+
+def test_thread_of_a_joining_node_is_suspended_only_once_its_daemon_runs(raft):
+    early = Suspend(nodes=(3,), call="fsync", duration_ms=20)
+    late = Suspend(
+        at=Match(event="snapshot_install"), nodes=(3,), function="runtime.selectgo", duration_ms=20
+    )
+    result = raft.run(Join(at=select_finalization(10), nodes=(3,)), early, late, heights=14)
+    events = [
+        (event.node, event.detail.split(":")[0])
+        for event in result.events
+        if event.name.startswith("thread.")
+    ]
+    assert events == [(3, "runtime.selectgo")] * 2
 
 
 def test_run_does_not_wait_for_a_join_that_never_fires(raft):

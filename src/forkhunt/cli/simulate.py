@@ -34,6 +34,7 @@ def run_simulate(
 ) -> None:
     """Run one scenario. Exits with 0 whether or not it diverges."""
     from forkhunt.simulator.simulator import create_simulator
+    from forkhunt.simulator.suspension_validation import validate_suspensions
 
     tracer = Tracer(trace_path, log_node, export, as_json)
     campaign, builds = load_campaign(campaign_path)
@@ -43,6 +44,7 @@ def run_simulate(
     tracer.validate_node(scenario)
     protocol = load_protocol(campaign.protocol)
     simulator = create_simulator(protocol, builds)
+    validate_suspensions(simulator, scenario)
     with ExitStack() as stack:
         result = simulator.run(scenario, on_step=tracer.create_callback(stack, protocol, scenario))
     lines = format_result(result, scenario, protocol)

@@ -47,6 +47,8 @@ def format_cluster(formatter: Formatter, descriptions: Mapping[str, Description]
         lines += format_variants(scenario, descriptions)
         if scenario.genesis and scenario.genesis.sync_us:
             lines.append(f"each sync takes {scenario.genesis.sync_us} µs")
+        if scenario.genesis and scenario.genesis.cpu_count > 1:
+            lines.append(f"each node has {scenario.genesis.cpu_count} CPUs")
     elif scenario.genesis is not None and (genesis := format_payload(scenario.genesis)) != "{}":
         lines.append(f"genesis: {genesis}")
     return lines

@@ -8,8 +8,19 @@ from msgspec import structs
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, generate_network, generate_seed
+from forkhunt.fuzzer.node_rule_mutation import mutate_node_rule
 from forkhunt.model.groups import sort_nodes
-from forkhunt.model.scenario import POWER_LOSSES, Crash, Nodes, Rule, Scenario, Submit, replace_rule
+from forkhunt.model.scenario import (
+    POWER_LOSSES,
+    Crash,
+    Edit,
+    Nodes,
+    Rule,
+    Scenario,
+    Submit,
+    Suspend,
+    replace_rule,
+)
 from forkhunt.model.upgrades import restrict_upgrades
 
 
@@ -95,6 +106,8 @@ class Mutator:
         random, faults = self._random, self._generator.create_fault_generator(scenario)
         fixed_names = ("torn_writes",) if getattr(rule, "grace_ms", 0) else ("torn_writes", "grace_ms")
         name = random.choice([name for name in rule.__struct_fields__ if name not in fixed_names])
+        if isinstance(rule, Edit | Suspend) and name not in ("at", "receivers", "duration_ms"):
+            return mutate_node_rule(random, rule)
         value: Any = getattr(rule, name)
         if name == "at" and value.height is not None:
             field, limit = random.choice((("round", 2), ("skip", 4), ("height", scenario.heights)))

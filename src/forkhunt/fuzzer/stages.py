@@ -6,10 +6,12 @@ from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.baselines import BASELINES
 from forkhunt.fuzzer.cluster_stages import ClusterStage, DaemonStage, DeepStage, OrdinaryStage, SanitizerStage
 from forkhunt.fuzzer.escalation import EscalationStage
+from forkhunt.fuzzer.message_stage import MessageStage, has_message_stage
 from forkhunt.fuzzer.operands import OperandStage
 from forkhunt.fuzzer.regressions import RegressionStage, has_regression_stage
 from forkhunt.fuzzer.scheduler import Stage
 from forkhunt.fuzzer.scripts.stages import RepairFunction, create_script_stages
+from forkhunt.fuzzer.thread_stage import ThreadStage, has_thread_stage
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.work import SearchOptions
 from forkhunt.runtimes.interface import select_coverage
@@ -64,6 +66,10 @@ def create_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dict[str, 
             stages["sanitizer"] = Stage(sanitizer.run_iteration)
     if protocol.has_connections:
         add_cluster_stage("daemon", DaemonStage, options)
+        if has_message_stage(unit):
+            stages["messages"] = Stage(MessageStage(unit).run_iteration)
+        if has_thread_stage(unit):
+            stages["threads"] = Stage(ThreadStage(unit).run_iteration)
     else:
         add_cluster_stage("large_deep", DeepStage, options)
         if small_options:

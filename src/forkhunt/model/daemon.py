@@ -58,6 +58,7 @@ class Launch(NamedTuple):
     revision: Revision = CURRENT_REVISION
     # How long a sync takes. With 0, each process draws that.
     sync_us: int = 0
+    cpu_count: int = 1
     # With None, the defaults apply, and to exceed any limit is the client's failure, as in the client ABI.
     limits: Limits | None = None
     failing_calls: tuple[str, ...] = ()

@@ -58,6 +58,7 @@ class StartPayload(Struct, omit_defaults=True):
     variant: int = 0
     revision: Revision | None = None
     sync_us: int = 0
+    cpu_count: int = 1
     # The nodes that are no initial members.
     joining: tuple[int, ...] = ()
 

@@ -34,6 +34,8 @@ class StageWeights(Record):
     large: Annotated[int, Meta(ge=1, le=1_000_000)] = 25
     large_deep: Weight = 32
     daemon: Weight = 125
+    messages: Weight = 70
+    threads: Weight = 50
     small: Weight = 8
     small_deep: Weight = 11
     operands: Weight = 4

@@ -57,7 +57,7 @@ def load_spec(
         duration_s, scenario_count, core_hours = campaign.duration_s, campaign.scenarios, campaign.core_hours
     build_set = create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds)
     if any(
-        build.daemon and (build.daemon.requests or build.daemon.membership)
+        build.daemon and (build.daemon.requests or build.daemon.membership or build.daemon.messages)
         for build in campaign.builds.values()
     ):
         _try_requests(path, campaign, builds)
@@ -70,11 +70,13 @@ def load_spec(
 def _try_requests(path: Path, campaign: Campaign, builds: Mapping[str, Build]) -> None:
     # Importing the simulator takes a second, which other campaigns do not need here.
     from forkhunt.fuzzer.membership_trials import try_membership
+    from forkhunt.fuzzer.message_trials import try_messages
     from forkhunt.fuzzer.request_trials import try_requests
     from forkhunt.simulator.simulator import create_simulator
 
     simulator = create_simulator(load_protocol(campaign.protocol), builds)
     try:
+        try_messages(simulator, campaign.search.node_counts)
         try_requests(simulator, min(campaign.search.node_counts))
         try_membership(simulator, min(campaign.search.node_counts))
     except FieldError as error:

@@ -34,11 +34,17 @@ from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 from forkhunt.protocols.daemon.leaders import find_second_leader
 from forkhunt.protocols.daemon.protobuf import ProtobufCodec
-from forkhunt.protocols.daemon.simplification import simplify_requests
+from forkhunt.protocols.daemon.simplification import (
+    describe_node_rules,
+    simplify_node_rules,
+    simplify_requests,
+)
 
 # Few keys, so that transactions overwrite each other and their order matters.
 _KEY_COUNT: Final = 4
 _MAX_TRANSACTION_COUNT: Final = 8
+# A Go daemon costs up to half as much again on several CPUs.
+_CPU_COUNTS: Final = (1, 1, 1, 1, 2, 4)
 # The native runtime stores this many bytes before a file's content.
 _FILE_HEADER_SIZE: Final = 17
 # Stakes can be up to 2^64-1, and real software accepts much less.
@@ -65,11 +71,13 @@ def _format_vote_value(vote: bytes) -> str:
 class DaemonGenesis(Record):
     """`variant` is an index into the description's `variants`, modulo their number.
 
-    A sync takes `sync_us` microseconds. With 0, each instance draws a short time.
+    A sync takes `sync_us` microseconds. With 0, each instance draws a short time. Each node has
+    `cpu_count` CPUs.
     """
 
     variant: Count = 0
     sync_us: Annotated[int, Meta(ge=0, le=10_000_000)] = 0
+    cpu_count: Annotated[int, Meta(ge=1, le=32)] = 1
 
 
 class DescribedProtocol(Protocol):
@@ -127,10 +135,12 @@ class DescribedProtocol(Protocol):
         genesis = scenario.genesis or DaemonGenesis()
         payload = segment.StartPayload(scenario.heights, nodes, tuple(triggers), genesis.variant)
         payload.sync_us, payload.joining = genesis.sync_us, list_joining_nodes(scenario)
+        payload.cpu_count = genesis.cpu_count
         return msgspec.json.encode(payload)
 
     def generate_genesis(self, random: Random, scenario: Scenario) -> DaemonGenesis:
-        return DaemonGenesis(random.randrange(MAX_VARIANTS))
+        cpu_count = Random(scenario.seed).choice(_CPU_COUNTS)
+        return DaemonGenesis(random.randrange(MAX_VARIANTS), cpu_count=cpu_count)
 
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         # Each attempt costs a run, and few descriptions have more variants than these.
@@ -138,12 +148,15 @@ class DescribedProtocol(Protocol):
             yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, variant=variant))
         if scenario.genesis and scenario.genesis.sync_us:
             yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, sync_us=0))
+        for cpu_count in range(1, min(scenario.genesis.cpu_count if scenario.genesis else 1, 3)):
+            yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, cpu_count=cpu_count))
         yield from simplify_requests(scenario)
+        yield from simplify_node_rules(scenario)
 
     def describe_payloads(self, scenario: Scenario) -> PayloadFeatures:
         requests = enumerate(map(get_request, scenario.rules))
         by_rule = {index: frozenset({f"request {item.request}"}) for index, item in requests if item}
-        return PayloadFeatures(frozenset(), by_rule)
+        return PayloadFeatures(frozenset(), by_rule | describe_node_rules(scenario))
 
     def encode_transactions(self, scenario: Scenario) -> list[bytes]:
         transactions = (rule.transaction for rule in scenario.rules if isinstance(rule, Submit))

@@ -104,6 +104,7 @@ class DescribedDaemon(Daemon):
             triggers=decoded.triggers,
             revision=decoded.get_revision(),
             sync_us=decoded.sync_us,
+            cpu_count=decoded.cpu_count,
             limits=description.limits,
             failing_calls=description.failing_calls,
             messages=messages,

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from difflib import get_close_matches
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, Final
 
 import numpy as np
@@ -27,6 +28,8 @@ _STT_FUNC: Final = 2
 # The hash of a legacy Rust symbol, and the parameters of a C++ one.
 _SIGNATURE: Final = re.compile(r"::h[0-9a-f]{16}$|\([^()]*\)( const)?$")
 _LAST_PART: Final = re.compile(r"\w*$")
+# The first two parts of the main package's path in Go's build information, such as "go.etcd.io/etcd".
+_GO_PROJECT: Final = re.compile(rb"\xe6path\t([^/\s]+(?:/[^/\s]+)?)")
 # Go compares the stack pointer with this field of the goroutine, within its first instructions.
 _STACK_GUARD_OFFSET: Final = 0x10
 _STACK_CHECK_LENGTH: Final = 4
@@ -72,8 +75,18 @@ class FunctionTable:
         for function in self.functions:
             self._by_last_part[_get_last_part(function.symbol)].append(function)
 
-    def __deepcopy__(self, _memo: object) -> "FunctionTable":
-        return self
+    @cached_property
+    def _own_prefixes(self) -> tuple[str, ...]:
+        if match := _GO_PROJECT.search(self._content):
+            return "main.", match[1].decode(errors="replace")
+        crates = {item.symbol.partition("::")[0] for item in self._by_last_part["main"]}
+        return tuple(f"{start}{crate}::" for crate in sorted(crates - {"main"}) for start in ("", "<")) or (
+            "",
+        )
+
+    def is_own_function(self, function: Function) -> bool:
+        """Test whether `function` is of the project that has `main`. In C, every function counts."""
+        return function.symbol.startswith(self._own_prefixes)
 
     def find_functions(self, name: str) -> list[Function]:
         """Return the functions with that `name`, which can omit leading directories and namespaces."""

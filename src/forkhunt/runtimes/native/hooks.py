@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 
 from forkhunt.runtimes.native.breakpoints import INT3, is_at_breakpoint
 from forkhunt.runtimes.native.functions import FunctionTable
+from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.spin_loops import TRAP_FLAG, step_instruction
 from forkhunt.runtimes.native.stub import FLAGS, PAGE_SIZE, RIP, SIGNAL_INFO_OFFSET
@@ -19,11 +20,16 @@ Handler = Callable[[], bool]
 
 
 class Hooks:
-    """The executable with the functions of `table` is loaded at `base`. Addresses are those of its file."""
+    """The executable of `image` is loaded at `base`. Addresses are those of its file."""
 
-    def __init__(self, sandbox: Sandbox, table: FunctionTable, base: int) -> None:
-        self.sandbox, self.table, self.base = sandbox, table, base
+    def __init__(self, sandbox: Sandbox, image: ExecutableImage, base: int) -> None:
+        self.sandbox, self._image, self.base = sandbox, image, base
         self._handlers: dict[int, list[Handler]] = {}
+
+    @property
+    def table(self) -> FunctionTable:
+        """The functions of the executable. A snapshot shares them through the image."""
+        return self._image.function_table
 
     def add(self, addresses: Iterable[int], handler: Handler, *, is_first: bool = False) -> None:
         """Call `handler` at each of `addresses`. One that can suspend a thread must be `is_first`."""

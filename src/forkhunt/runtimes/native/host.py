@@ -99,7 +99,7 @@ class Host:
         sender = RequestSender(launch.rpc, processes, self._find_local_listener)
         self._rpc = RpcClient(launch, self._last_height, self._index, outbox, console, scheduler, sender)
         self._workload = Workload(launch, self._seed, sender, scheduler, outbox, console)
-        self._rules = NodeRules(launch, processes.daemon, outbox, console)
+        self._rules = NodeRules(launch, processes, outbox, console)
         self._operator = Operator(
             launch, self._index, has_new_disk, processes, sender, self._send_operator_message, outbox, console
         )

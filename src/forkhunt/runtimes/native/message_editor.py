@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import Final
 
 import msgspec
+from msgspec import structs
 
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.daemon import Launch
@@ -71,19 +72,24 @@ class MessageEditor:
         process: Process,
         add_event: Callable[[str, str], None],
     ) -> None:
-        self._hook, self._protocol_name, self._process, self._add_event = (
+        self._hook, self._protocol_name, self.process, self._add_event = (
             hook,
             protocol_name,
             process,
             add_event,
         )
-        self._codec = _load_codec(protocol_name, msgspec.msgpack.encode(hook))
+        self._encoded_hook = msgspec.msgpack.encode(structs.replace(hook, signing={}))
         self._calls = SendCalls(hook, process.get_hooks(), self._store_message, self._handle_call)
         self._hosts = [address.host for address in launch.addresses]
         self._edits: list[_ActiveEdit] = []
         self._observation_end_ns = 0
         self._observed: set[tuple[str, str]] = set()
         self._buffer_address = self._buffer_end = self._mapped_size = 0
+
+    @property
+    def _codec(self) -> MessageCodec:
+        """All instances share it, and a snapshot does not copy it."""
+        return _load_codec(self._protocol_name, self._encoded_hook)
 
     def start_edit(self, rule: Edit, end_ns: int) -> None:
         """Apply `rule` until `end_ns`, after the rules that have started earlier."""
@@ -102,11 +108,11 @@ class MessageEditor:
             buffer_size = size + _BUFFER_SIZE & -_BUFFER_SIZE
             if self._mapped_size + buffer_size > _BUFFER_CAPACITY:
                 return None
-            self._buffer_address = self._process.allocate_memory(buffer_size)
+            self._buffer_address = self.process.allocate_memory(buffer_size)
             self._buffer_end = self._buffer_address + buffer_size
             self._mapped_size += buffer_size
         address, self._buffer_address = self._buffer_address, self._buffer_address + size
-        self._process.get_hooks().sandbox.write(address, message + b"\0")
+        self.process.get_hooks().sandbox.write(address, message + b"\0")
         return address
 
     def _find_receiver(self) -> int:
@@ -114,7 +120,7 @@ class MessageEditor:
             if "node" in self._hook.parameters:
                 if value < len(self._hosts):
                     return value
-            elif (host := self._process.find_peer_host(value)) in self._hosts:
+            elif (host := self.process.find_peer_host(value)) in self._hosts:
                 return self._hosts.index(host)
         return UNKNOWN_RECEIVER
 
@@ -124,7 +130,7 @@ class MessageEditor:
             self._add_event(name, detail)
 
     def _handle_call(self) -> None:
-        now_ns = self._process.scheduler.get_time()
+        now_ns = self.process.scheduler.get_time()
         is_observing = now_ns < self._observation_end_ns
         self._edits = [edit for edit in self._edits if now_ns < edit.end_ns]
         if not (is_observing or self._edits):
@@ -186,7 +192,7 @@ class MessageEditor:
     def _add_edit_event(self, edit: _ActiveEdit, receiver: int, change: str) -> None:
         edit.event_count += 1
         if edit.event_count <= _MAX_EVENT_COUNT:
-            target = "" if receiver == UNKNOWN_RECEIVER else f" to node {receiver}"
+            target = "" if receiver == UNKNOWN_RECEIVER else f" for node {receiver}"
             self._add_event(
-                EDIT_EVENT, f"{edit.rule.channel} {edit.rule.path or 'message'}{target}: {change}"
+                EDIT_EVENT, f"{edit.rule.channel} {edit.rule.path or 'message'}: {change}{target}"
             )

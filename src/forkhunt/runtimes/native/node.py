@@ -196,7 +196,9 @@ class NativeNode:
         machine = Machine(
             self._image, transport, volume, random, {}, launch.revision, limits, launch.failing_calls
         )
-        processes = ProcessGroup(machine, 2 * self._seed, launch.environment)
+        processes = ProcessGroup(
+            machine._replace(cpu_count=launch.cpu_count), 2 * self._seed, launch.environment
+        )
         self._running = _Running(processes, transport, volume, launch)
         if isinstance(transport, Host):
             transport.attach_processes(processes, volume.is_new)

@@ -7,7 +7,7 @@ from forkhunt.model.scenario import Edit, Observe, Suspend
 from forkhunt.runtimes.native.console import Console
 from forkhunt.runtimes.native.message_editor import MessageEditor
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.process import Process
+from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.suspensions import FunctionObserver, Suspension
 
@@ -15,8 +15,8 @@ from forkhunt.runtimes.native.suspensions import FunctionObserver, Suspension
 class NodeRules:
     """A rule for a channel or function that this build lacks has no effect: it can be for another one."""
 
-    def __init__(self, launch: Launch, process: Process, outbox: Outbox, console: Console) -> None:
-        self._launch, self._process, self._outbox, self._console = launch, process, outbox, console
+    def __init__(self, launch: Launch, processes: ProcessGroup, outbox: Outbox, console: Console) -> None:
+        self._launch, self._processes, self._outbox, self._console = launch, processes, outbox, console
         self._pending: list[RuleInput] = []
         self._editor: MessageEditor | None = None
 
@@ -25,7 +25,7 @@ class NodeRules:
         if (item := decode_rule_input(payload)) is None:
             return False
         self._pending.append(item)
-        self._process.scheduler.deadlines[self._start_rules] = 0
+        self._processes.daemon.scheduler.deadlines[self._start_rules] = 0
         return True
 
     def _add_event(self, name: str, detail: str) -> None:
@@ -36,12 +36,17 @@ class NodeRules:
         self._outbox.add_events([(LOG_EVENT, header + f"{name} {detail}".encode())])
 
     def _start_rules(self) -> None:
-        process, launch = self._process, self._launch
-        del process.scheduler.deadlines[self._start_rules]
+        process, scheduler, launch = self._processes.server, self._processes.daemon.scheduler, self._launch
+        del scheduler.deadlines[self._start_rules]
         items, self._pending = self._pending, []
+        # The node has not joined yet, or its daemon has stopped.
+        if process is None:
+            return
+        if self._editor is not None and self._editor.process is not process:
+            self._editor = None
         for item in items:
             duration_ns = item.rule.duration_ms * launch.time_scale * MILLISECOND_NS
-            end_ns = process.scheduler.get_time() + duration_ns
+            end_ns = scheduler.get_time() + duration_ns
             match item.rule:
                 case Suspend():
                     Suspension(item.rule, duration_ns, process, self._add_event).arm()

@@ -95,6 +95,10 @@ _SPIN_CALL_COUNT: Final = 2_000
 _MAX_SPIN_NS: Final = 8 * SECOND_NS
 # After so many calls in one step, other threads may be waiting for a suspended one, which then resumes.
 _SUSPENSION_CALL_COUNT: Final = 50_000
+_COUNTED_SPIN_MESSAGE: Final = (
+    "exceeded its CPU time while a thread was suspended, as a loop without calls that counts its iterations "
+    "does if it waits for that thread; set search.stages.threads = 0 for such a daemon"
+)
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
@@ -146,6 +150,7 @@ class Machine(NamedTuple):
     revision: Revision = CURRENT_REVISION
     limits: Limits = Limits()
     failing_calls: Collection[str] = ()
+    cpu_count: int = 1
 
 
 class Process:
@@ -157,7 +162,7 @@ class Process:
 
     def __init__(self, machine: Machine, seed: int) -> None:
         charge_work(_START_WORK)
-        self._image, network, volume, self._random, unix_bindings, revision, self._limits, _ = machine
+        self._image, network, volume, self._random, unix_bindings, revision, self._limits, *_ = machine
         self._sandbox = sandbox = Sandbox(self._image.descriptor, self._limits.get_memory_size())
         self.refusals = Refusals(machine.failing_calls)
         self.is_starting = True
@@ -186,7 +191,7 @@ class Process:
             Sockets(sandbox, descriptors, self._transfers, network)
             if network.has_weak_model
             else sockets_type(sandbox, descriptors, self._transfers, network, paths, unix_bindings),
-            System(sandbox, self._random),
+            System(sandbox, self._random, machine.cpu_count),
             Threads(sandbox, scheduler),
             ProcessControl(sandbox, scheduler),
             *([Inotify(sandbox, descriptors, paths, volume.outbox)] if is_extended else []),
@@ -227,7 +232,7 @@ class Process:
     def get_hooks(self) -> Hooks:
         """Return the hooks in the build's executable, which the process must have started."""
         if self._hooks is None:
-            self._hooks = Hooks(self._sandbox, self._image.function_table, self._executable_base or 0)
+            self._hooks = Hooks(self._sandbox, self._image, self._executable_base or 0)
         return self._hooks
 
     def allocate_memory(self, size: int) -> int:
@@ -320,6 +325,7 @@ class Process:
 
     def end_threads(self) -> None:
         """End the process as its exit does. Its clock and the deadlines of others stay, until `close`."""
+        self._resume_threads()
         self.scheduler.remove_threads()
         self._spin_loops.clear()
         self.close_descriptors()
@@ -344,8 +350,10 @@ class Process:
             try:
                 sandbox.resume()
                 is_spinning = frame[SIGNAL_INFO_OFFSET] != _SIGSYS and self._pass_hidden_traps(thread)
-            except ClientError:
+            except ClientError as error:
                 self._transfers.replay_log()  # A value can precede a busy loop.
+                if self.resumptions and isinstance(error, StepLimitError):
+                    raise UnsupportedError(f"{self._image.name} {_COUNTED_SPIN_MESSAGE}") from None
                 raise
             if mappings.writable and (words[LOG_LENGTH] or sandbox.registers[RAX] not in _SILENT_CALLS):
                 mappings.collect_stores()

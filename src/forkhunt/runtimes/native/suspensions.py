@@ -1,6 +1,7 @@
 """Suspends one thread at a code location, as a loaded host can (journal/decisions/thread-suspensions.md)."""
 
 import re
+import zlib
 from collections.abc import Callable
 from typing import Final
 
@@ -21,12 +22,21 @@ _OBSERVATION_WORK: Final = 30_000
 EventSink = Callable[[str, str], None]
 
 
-def find_suspension_addresses(rule: Suspend, table: FunctionTable) -> list[int]:
-    """Return the address of the rule's instruction in each function with its name."""
-    bodies = (table.decode_body(function) for function in table.find_functions(rule.function or ""))
-    rests = (body[rule.instruction % len(body) :] for body in bodies if body)
-    instructions = (next(filter(can_have_hook, rest), None) for rest in rests)
-    return [instruction.ip for instruction in instructions if instruction is not None]
+def _find_locations(rule: Suspend, table: FunctionTable) -> dict[int, str]:
+    """Return the address of the rule's instruction in each function with its name, and a text for it.
+
+    The text has a hash of the preceding instructions, so it changes with a release that has moved them.
+    """
+    locations = {}
+    for function in table.find_functions(rule.function or ""):
+        body = table.decode_body(function)
+        indexes = range(rule.instruction % len(body) if body else 0, len(body))
+        if (index := next((index for index in indexes if can_have_hook(body[index])), None)) is not None:
+            code_hash = zlib.crc32(repr([item.mnemonic for item in body[:index]]).encode())
+            locations[body[index].ip] = (
+                f"{rule.function}" + f" instruction {index} (code {code_hash:08x})" * bool(index)
+            )
+    return locations
 
 
 class Suspension:
@@ -35,8 +45,9 @@ class Suspension:
     def __init__(self, rule: Suspend, duration_ns: int, process: Process, add_event: EventSink) -> None:
         self._rule, self._duration_ns, self._process, self._add_event = rule, duration_ns, process, add_event
         self._remaining_count = rule.pass_count
-        self._addresses: list[int] = []
+        self._locations: dict[int, str] = {}
         self._thread: Thread | None = None
+        self._detail = ""
 
     def arm(self) -> None:
         """Start to wait."""
@@ -44,8 +55,8 @@ class Suspension:
             self._process.call_hooks.setdefault(CALL_NUMBERS[self._rule.call], []).append(self._handle_hit)
         elif self._rule.function is not None:
             hooks = self._process.get_hooks()
-            self._addresses = find_suspension_addresses(self._rule, hooks.table)
-            hooks.add(self._addresses, self._handle_hit, is_first=True)
+            self._locations = _find_locations(self._rule, hooks.table)
+            hooks.add(self._locations, self._handle_hit, is_first=True)
 
     def _handle_hit(self) -> bool:
         self._remaining_count -= 1
@@ -53,24 +64,23 @@ class Suspension:
             return False
         process, scheduler = self._process, self._process.scheduler
         if self._rule.call is None:
-            process.get_hooks().remove(self._addresses, self._handle_hit)
+            location = self._locations[process.get_hooks().get_address()]
+            process.get_hooks().remove(self._locations, self._handle_hit)
         else:
+            location = self._rule.call
             process.call_hooks[CALL_NUMBERS[self._rule.call]].remove(self._handle_hit)
-        self._thread = scheduler.current
+        self._thread, self._detail = scheduler.current, f"{location}: thread {scheduler.current.id}"
         scheduler.deadlines[self._resume_thread] = scheduler.get_time() + self._duration_ns
         process.resumptions.append(self._resume_thread)
-        self._add_event(SUSPEND_EVENT, self._describe_thread())
+        self._add_event(SUSPEND_EVENT, self._detail)
         return True
 
     def _resume_thread(self) -> None:
         scheduler = self._process.scheduler
         del scheduler.deadlines[self._resume_thread]
         self._process.resumptions.remove(self._resume_thread)
-        self._add_event(RESUME_EVENT, self._describe_thread())
+        self._add_event(RESUME_EVENT, self._detail)
         scheduler.runnable += filter(None, [self._thread])
-
-    def _describe_thread(self) -> str:
-        return f"{self._thread and self._thread.id} at {self._rule.call or self._rule.function}"
 
 
 class FunctionObserver:

@@ -20,6 +20,7 @@ from forkhunt.model.scenario import (
     Reset,
     Scenario,
     Submit,
+    Suspend,
 )
 from forkhunt.model.symptom import StallReason
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
@@ -31,7 +32,7 @@ from forkhunt.triage.substitution import (
 )
 
 # Any protocol goes on once these have ended. A wrong clock stays wrong.
-TRANSIENT_FAULTS: Final = Drop, Hold, Delay, Reorder, Duplicate, Partition, Crash, Pause, Reset
+TRANSIENT_FAULTS: Final = Drop, Hold, Delay, Reorder, Duplicate, Partition, Crash, Pause, Reset, Suspend
 
 
 class Stall(NamedTuple):

@@ -1,4 +1,4 @@
-"""The machine and process that a client sees: one CPU, fixed ids and limits, and seeded randomness."""
+"""The machine and process that a client sees: its CPUs, fixed ids and limits, and seeded randomness."""
 
 import errno
 import resource
@@ -22,7 +22,7 @@ CONSTANT_RESULTS: Final = {
     **dict.fromkeys(("getpgid", "getpgrp", "getsid"), PROCESS_ID),
     "getgroups": 0,
     "getpriority": 20,  # A nice value of 0.
-    # These have no observable effect on a single process with one CPU.
+    # These have no observable effect on a process whose threads take turns.
     **dict.fromkeys(("sched_setaffinity", "setrlimit", "setpriority", "fadvise64"), 0),
     **dict.fromkeys(("mlock", "mlock2", "munlock", "mlockall", "munlockall"), 0),
     **dict.fromkeys(("sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max"), 0),
@@ -46,11 +46,12 @@ _NAMES: Final = (b"Linux", b"node", b"6.1.0", b"#1", b"x86_64", b"(none)")
 
 
 class System:
-    """One CPU, because Go's runtime spins without any call when it expects another CPU to progress."""
+    """With a `cpu_count` above 1, runtimes such as Go's run their tasks on several threads."""
 
-    def __init__(self, sandbox: Sandbox, random: Random) -> None:
+    def __init__(self, sandbox: Sandbox, random: Random, cpu_count: int) -> None:
         self._sandbox = sandbox
         self._random = random
+        self._cpu_count = cpu_count
 
     def sys_getrandom(self, address: int, size: int, *_: int) -> int:
         size = limit_size(size)
@@ -60,7 +61,7 @@ class System:
     def sys_sched_getaffinity(self, _thread_id: int, size: int, address: int, *_: int) -> int:
         if size < 8:
             return -errno.EINVAL
-        self._sandbox.write_words(address, 1)
+        self._sandbox.write_words(address, (1 << self._cpu_count) - 1)
         return 8
 
     def sys_getcpu(self, cpu_address: int, node_address: int, *_: int) -> int:

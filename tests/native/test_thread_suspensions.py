@@ -1,0 +1,141 @@
+"""A suspended thread exposes a race that no preemption at a call does, and is never a busy loop."""
+
+import pytest
+from hooked_programs import HookedCluster
+
+from forkhunt.cli.main import run_command
+from forkhunt.fuzzer.thread_stage import ThreadStage
+from forkhunt.model.scenario import Crash, Match, Observe, Suspend
+from forkhunt.model.scenario_codec import format_scenario
+from forkhunt.protocols.daemon.plugin import DaemonGenesis
+from forkhunt.runtimes.interface import StepError
+from forkhunt.runtimes.native.suspension_sites import find_sites
+from forkhunt.triage.minimize.goals import Goal
+from forkhunt.triage.minimize.minimizer import Minimizer
+
+FUNCTIONS = {"c": "add_amount", "go": "main.addAmount"}
+LOCKS = 'environment.LOCKS = "1"\n'
+TWO_CPUS = DaemonGenesis(cpu_count=2)
+
+
+@pytest.fixture(params=FUNCTIONS)
+def language(request):
+    return request.param
+
+
+def list_events(result, prefix):
+    return [event for event in result.events if event.name.startswith(prefix)]
+
+
+def test_go_runs_on_the_cpus_of_the_scenario(tmp_path):
+    cluster = HookedCluster(tmp_path, "race", "go")
+    for genesis, expected in (None, "CPUs: 1"), (DaemonGenesis(cpu_count=4), "CPUs: 4"):
+        cluster.run(genesis=genesis)
+        assert cluster.logs[0][0] == expected
+
+
+def test_thread_is_suspended_after_the_pass_count_for_the_duration(tmp_path, language):
+    cluster = HookedCluster(tmp_path, "race", language)
+    rule = Suspend(nodes=(0,), function=FUNCTIONS[language], pass_count=2, duration_ms=40)
+    suspension, resumption = list_events(cluster.run(rule, genesis=TWO_CPUS), "thread.")
+    assert (suspension.name, suspension.node, suspension.height) == ("thread.suspend", 0, 2)
+    assert (resumption.name, resumption.time_ms - suspension.time_ms) == ("thread.resume", 40)
+
+
+def test_system_call_is_made_after_the_suspension(tmp_path):
+    cluster = HookedCluster(tmp_path, "race", "c")
+    rule = Suspend(nodes=(0,), call="writev", pass_count=1, duration_ms=40)
+    cluster.run(rule)
+    assert [line.split()[0] for line in cluster.logs[0][:4]] == [
+        "height=1",
+        "forkhunt:",
+        "forkhunt:",
+        "height=2",
+    ]
+    crash = Crash(at=Match(event="thread.resume"), nodes=(0,))
+    assert cluster.run(rule, crash).fired_rules == {0, 1}
+
+
+def test_function_that_a_build_lacks_has_no_effect(tmp_path):
+    result = HookedCluster(tmp_path, "race", "c").run(Suspend(nodes=(0,), function="renamed"))
+    assert (result.ending, list_events(result, "thread.")) == ("finished", [])
+
+
+def test_observation_lists_each_function_once(tmp_path, language):
+    result = HookedCluster(tmp_path, "race", language).run(Observe(nodes=(1,), subject="functions"))
+    names = [event.detail for event in list_events(result, "observed.function")]
+    assert FUNCTIONS[language] in names
+    assert len(names) == len(set(names))
+
+
+def test_suspension_at_any_instruction_of_locked_code_changes_no_value(tmp_path, language):
+    """In C, the other thread then spins on the lock."""
+    cluster = HookedCluster(tmp_path, "race", language, LOCKS)
+    for first in range(0, 24 if language == "c" else 96, 4):
+        rules = (
+            Suspend(nodes=(node,), function=FUNCTIONS[language], instruction=first + node)
+            for node in range(4)
+        )
+        result = cluster.run(*rules, genesis=TWO_CPUS, byzantine=())
+        assert (result.ending, result.failures, result.divergences) == ("finished", (), ())
+
+
+def test_counted_spin_on_a_suspended_thread_is_an_error_and_no_busy_loop(tmp_path):
+    cluster = HookedCluster(
+        tmp_path, "race", "c", LOCKS + 'environment.COUNTS = "1"\nlimits.step_seconds = 5\n'
+    )
+    table = cluster.simulator.runtimes["a"].image.function_table
+    sites = find_sites(table.find_functions("add_amount")[0], table)
+    # The last access releases the lock.
+    with pytest.raises(StepError, match="while a thread was suspended"):
+        cluster.run(Suspend(nodes=(0,), function="add_amount", instruction=sites.accesses[-1]))
+
+
+@pytest.mark.parametrize(
+    ("location", "message"),
+    [
+        ({"function": "add_amout"}, "rules[0].function: the executable has no function 'add_amout'; similar"),
+        ({"call": "fsnyc"}, "rules[0].call: 'fsnyc' is not a system call"),
+        ({}, "rules[0]: set exactly one of function and call"),
+    ],
+)
+def test_wrong_location_in_a_scenario_file_is_an_error(tmp_path, capsys, location, message):
+    cluster = HookedCluster(tmp_path, "race", "c")
+    cluster.run(Suspend(nodes=(0,), **location))
+    (path := tmp_path / "scenario.toml").write_text(format_scenario(cluster.scenario))
+    assert run_command(["simulate", str(cluster.campaign_path), str(path)]) == 2
+    assert message in " ".join(capsys.readouterr().err.split())
+
+
+def search_divergence(stage, unit, run_count):
+    for _ in range(run_count):
+        stage.run_iteration()
+        if unit.counter.new_hits:
+            return unit.counter.new_hits[0]
+    return None
+
+
+class DivergenceGoal(Goal):
+    def adopt_scenario(self, scenario):
+        if (result := self.simulator.run(scenario)).get_divergence(self.height):
+            self.scenario, self.result = scenario, result
+        return self.result is result
+
+
+@pytest.mark.slow
+def test_only_suspensions_find_the_race_and_it_replays(tmp_path, language):
+    cluster = HookedCluster(tmp_path, "race", language)
+    simulator, unit = cluster.simulator, cluster.create_unit(1)
+    for seed in range(100):
+        genesis = DaemonGenesis(cpu_count=1 + seed % 4)
+        assert not cluster.run(seed=seed, genesis=genesis, byzantine=()).divergences
+    hit = search_divergence(ThreadStage(unit), unit, 1000)
+    goal = DivergenceGoal(simulator, hit.scenario, hit.result, hit.divergence.height)
+    Minimizer(goal).minimize()
+    [rule] = goal.scenario.rules
+    assert rule.function == FUNCTIONS[language]
+    assert goal.scenario.genesis.cpu_count <= 2
+    results = [simulator.run(goal.scenario) for _ in range(100)]
+    assert {(result.trace_digest, result.divergences) for result in results} == {
+        (goal.result.trace_digest, goal.result.divergences)
+    }
