@@ -3,13 +3,13 @@
 from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import TYPE_CHECKING, Annotated, Final
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli.bundles import BundleArgument
-from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.cli.output import EXIT_INCONCLUSIVE, JsonOption, print_progress, print_result
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.replacements import parse_replacements, replace_builds
@@ -20,8 +20,6 @@ from forkhunt.triage.replay.opened_bundle import OpenBundle, use_bundle
 if TYPE_CHECKING:
     from forkhunt.bisection.bisector import Bisection
     from forkhunt.bisection.repository import Repository
-
-EXIT_INCONCLUSIVE: Final = 125
 
 
 def _describe_bisection(result: "Bisection", repository: "Repository") -> str:

@@ -76,9 +76,9 @@ def run_debug(
 ) -> None:
     """Let gdb attach to one native node, forward and in reverse. It ends when gdb leaves."""
     from forkhunt.debugger.cursor import Cursor
-    from forkhunt.debugger.node_history import record_history
     from forkhunt.debugger.packets import PacketStream
     from forkhunt.debugger.session import Session
+    from forkhunt.explain.node_history import record_history
     from forkhunt.files.native.archive import unpack_build
     from forkhunt.runtimes.native.runtime import NativeRuntime
     from forkhunt.simulator.simulator import create_simulator

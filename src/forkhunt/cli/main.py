@@ -40,6 +40,7 @@ COMMANDS: Final = {
     "replay": ("replay:run_replay", "Run a bundle again, on its own builds or others."),
     "bisect": ("bisect:run_bisect", "Name the commit that brought a bundle's bug."),
     "debug": ("debug:run_debug", "Let gdb attach to one node of a bundle, at the faulty step."),
+    "regression-test": ("regression_test:app", "Write or run a regression test that needs only one build."),
     "minimize": ("minimize:run_minimize", "Shrink a bundle's scenario, and name its cause."),
     "explain": ("explain:run_explain", "Describe a bundle in one screen."),
 }
@@ -53,6 +54,7 @@ _SIMULATING_COMMANDS: Final = frozenset(
         "replay",
         "bisect",
         "debug",
+        "regression-test",
         "minimize",
         "explain",
         "clients check",

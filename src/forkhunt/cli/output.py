@@ -12,6 +12,9 @@ from forkhunt.model.text import escape_text
 
 # Exit codes 0, 1, 3 and 4 are the gate's verdicts, so no other error can use them.
 EXIT_BAD_INPUT: Final = 2
+# The commands that test a build use those of `git bisect run`.
+EXIT_TEST_FAILED: Final = 1
+EXIT_INCONCLUSIVE: Final = 125
 EXIT_UNAVAILABLE: Final = 4
 EXIT_INTERNAL_ERROR: Final = 70
 EXIT_INTERRUPTED: Final = 130

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from forkhunt.cli.output import EXIT_BAD_INPUT, JsonOption
+from forkhunt.cli.output import EXIT_BAD_INPUT, EXIT_TEST_FAILED, JsonOption
 from forkhunt.cli.tracing import ExportOption, LogOption, TraceOption, Tracer
 from forkhunt.explain.outcome import convert_result, format_result
 from forkhunt.files.bundle import write_bundle
@@ -14,6 +14,7 @@ from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.regression_tests.files import Expectation
 from forkhunt.runtimes.interface import StepError
 
 if TYPE_CHECKING:
@@ -27,12 +28,21 @@ def run_simulate(
     bundle_path: Annotated[
         Path | None, typer.Option("--output", metavar="BUNDLE", help="Save the divergence or report.")
     ] = None,
+    expectation: Annotated[
+        Expectation | None,
+        typer.Option(
+            "--expect",
+            case_sensitive=False,
+            help="Exit with 1 at a divergence, broken rule or failure. For completion, at a stall too.",
+        ),
+    ] = None,
     log_node: LogOption = None,
     trace_path: TraceOption = None,
     export: ExportOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Run one scenario. Exits with 0 whether or not it diverges."""
+    """Run one scenario. Without --expect, it exits with 0 whether or not it diverges."""
+    from forkhunt.regression_tests.checks import is_expectation_met
     from forkhunt.simulator.simulator import create_simulator
     from forkhunt.simulator.suspension_validation import validate_suspensions
 
@@ -66,6 +76,8 @@ def run_simulate(
     tracer.print_outcome(outcome, lines)
     if bundle_path is not None and "triage_error" in outcome:
         raise typer.Exit(EXIT_BAD_INPUT)
+    if expectation is not None and not is_expectation_met(result, expectation):
+        raise typer.Exit(EXIT_TEST_FAILED)
 
 
 def _triage_run(

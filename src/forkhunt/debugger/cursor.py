@@ -13,7 +13,7 @@ from typing import Final, NamedTuple, TypeVar
 
 from iced_x86 import Decoder
 
-from forkhunt.debugger.node_history import NodeHistory
+from forkhunt.explain.node_history import NodeHistory
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.breakpoints import INT3, is_at_breakpoint
 from forkhunt.runtimes.native.runtime import NativeRuntime

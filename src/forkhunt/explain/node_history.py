@@ -1,21 +1,16 @@
 """The inputs of one instance in a run. They decide all that it does, so it can run again alone."""
 
-import ctypes
 from collections.abc import Iterator
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.input_traces.recording import InputTrace, TraceRecorder
 from forkhunt.runtimes.interface import Instance
+from forkhunt.runtimes.stepping import run_step
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.trace import TraceStep
-
-_INTEGER: Final = ctypes.c_int64
-_STEP_TYPE: Final = ctypes.PYFUNCTYPE(
-    _INTEGER, _INTEGER, _INTEGER, _INTEGER, _INTEGER, ctypes.POINTER(_INTEGER)
-)
 
 
 class NodeHistory(NamedTuple):
@@ -26,15 +21,14 @@ class NodeHistory(NamedTuple):
 
     def iterate_steps(self, instance: Instance) -> Iterator[TraceStep]:
         """Give the new `instance` its inputs. Yield each step before it runs, and end after a failed one."""
-        step_function, outbox = _STEP_TYPE(instance.step_address), _INTEGER()
         steps = [None] * (len(self.trace.steps) - len(self.steps)) + list(self.steps)
         for step, (_, offset, length, *times_ns) in zip(steps, self.trace.steps.tolist(), strict=True):
             if step is not None:
                 yield step
-            ctypes.memmove(instance.inbox_address, self.trace.data.ctypes.data + offset, length)
-            if (size := step_function(instance.context, length, *times_ns, outbox)) < 0:
+            outbox = run_step(instance, self.trace.data[offset : offset + length].tobytes(), *times_ns)
+            if outbox is None:
                 return
-            outputs = abi.decode_records(ctypes.string_at(outbox.value, size))
+            outputs = abi.decode_records(outbox)
             if step is not None and outputs != [*step.outputs, *step.lost_outputs]:
                 raise InputError(
                     f"node {step.node} has other outputs at event {step.event_count} than without the "
