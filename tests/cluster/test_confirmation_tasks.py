@@ -6,6 +6,8 @@ from fake_engine import Behavior, create_cause, create_reproduction
 from msgspec import structs
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.api import BuildReference, BuildSet
+from forkhunt.cluster.coordinator.state.findings import count_confirmations
 from forkhunt.model.work import Analysis, Confirmation
 
 
@@ -36,3 +38,13 @@ def test_finding_is_saved_after_all_100_replays(
     worker.submit_outcome(last_task, tasks.Confirmed((result, result)))
     assert len(cluster.list_finding_ids()) == is_reproduced
     assert "confirm" not in cluster.admin.get_campaign(campaign).task_counts
+
+
+@pytest.mark.parametrize(
+    ("runtime", "event_count", "expected_count"),
+    [("wasm", 2500, 2), ("native", 2500, 5), ("native", 100_000, 16), ("native", 10**9, 100)],
+)
+def test_replays_of_a_daemon_are_spread_over_executors(runtime, event_count, expected_count):
+    form = structs.replace(create_reproduction(b"minimized", "bug", 2), event_count=event_count)
+    build_set = BuildSet("fake", 1, {"a": BuildReference("0" * 64, runtime)})
+    assert count_confirmations([form], build_set) == expected_count

@@ -187,7 +187,7 @@ class _ResultWriter:
                 item_id = compute_id("finding", self._check.id, form)
                 item = CheckItem(item_id, "divergence", cause.clients, cause.summary, cause.locations)
                 scenario_id = compute_id("scenario", minimized.scenario)
-                count = count_confirmations([minimized])
+                count = count_confirmations([minimized], self._check.build_set)
                 self._add_item(StoredItem(item, form, scenario_id, cause, "", task.finder, count))
                 self._known.append(KnownCause(item_id, cause))
 

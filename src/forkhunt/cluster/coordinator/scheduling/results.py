@@ -356,7 +356,7 @@ class _SubmissionWriter:
             atom_count=original.atom_count,
             minimized_atom_count=minimized.atom_count,
             finder=finder,
-            confirmation_count=count_confirmations([original, minimized]),
+            confirmation_count=count_confirmations([original, minimized], self._builds.build_set),
         )
         self._log.append_record(records.OccurrenceAdded(occurrence))
         self._has_new_occurrence = True
