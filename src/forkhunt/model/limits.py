@@ -7,6 +7,7 @@ from msgspec import Meta
 from forkhunt.model.scenario import Record
 
 DEFAULT_MEMORY_MIB: Final = 2048
+DEFAULT_CACHE_MIB: Final = 1024
 DEFAULT_STEP_SECONDS: Final = 5
 # A process starts up in this much of its own clock. Computation takes no simulated time.
 STARTUP_MS: Final = 1000
@@ -22,12 +23,14 @@ class Limits(Record):
     `startup_seconds` does so during start-up, if it is higher. Only with `memory_mib` is it the daemon's
     failure to need more memory, and only with `step_seconds` to need slightly more CPU time: the defaults are
     the simulator's limits. A daemon that `catches_up` does work in proportion to a jump of its wall clock.
+    `cache_mib` limits the step cache of each executor.
     """
 
     memory_mib: Annotated[int, Meta(ge=16, le=1 << 20)] | None = None
     step_seconds: StepSeconds | None = None
     startup_seconds: StepSeconds = DEFAULT_STEP_SECONDS
     catches_up: bool = False
+    cache_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = DEFAULT_CACHE_MIB
 
     def get_memory_size(self) -> int:
         """Return the limit in bytes."""

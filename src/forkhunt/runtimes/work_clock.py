@@ -39,6 +39,17 @@ def charge_work(work: float) -> None:
     _TICKS[0] += round(work * TICKS_PER_WORK)
 
 
+def read_clocks() -> tuple[int, int]:
+    """Return the clock in ticks, and the start-up work."""
+    return _TICKS[0], _STARTUP_WORK[0]
+
+
+def advance_clocks(tick_count: int, startup_work: int) -> None:
+    """Add a difference of two results of `read_clocks`."""
+    _TICKS[0] += tick_count
+    _STARTUP_WORK[0] += startup_work
+
+
 def refund_ticks(tick_count: int) -> None:
     """Set the clock back, for instrumentation that must not change any result."""
     _TICKS[0] -= tick_count
@@ -56,12 +67,12 @@ def exclude_work() -> Iterator[None]:
 
 
 @contextmanager
-def refund_work_on_error() -> Iterator[None]:
-    """Set the clock back if the block raises, for an attempt that must leave no trace."""
+def refund_work_on_error(error_type: type[BaseException] = BaseException) -> Iterator[None]:
+    """Set the clock back if the block raises `error_type`, for an attempt that must leave no trace."""
     values = _TICKS[0], _STARTUP_WORK[0]
     try:
         yield
-    except BaseException:
+    except error_type:
         _TICKS[0], _STARTUP_WORK[0] = values
         raise
 

@@ -14,12 +14,14 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import Runtime, StepError
 from forkhunt.runtimes.loader import load_runtime
+from forkhunt.runtimes.step_cache import CacheMismatchError, StepCache, get_step_cache, select_step_cache
 from forkhunt.runtimes.work_clock import (
     TICKS_ADDRESS,
     TICKS_PER_WORK,
     charge_work,
     read_startup_work,
     read_work,
+    refund_work_on_error,
 )
 from forkhunt.simulator import entries, state
 from forkhunt.simulator.checkpoints import Checkpoint
@@ -124,8 +126,9 @@ class Simulator:
         The run stops early after the step that reaches `stop_event_count`, or with which its clients and
         faults have taken `work_limit` (runtimes/work_clock.py), besides the start-up of native nodes.
         """
-        memory, limit = self._workspace.memory, _RunLimit(work_limit)
-        with closing(self.create_run(scenario)) as run:
+        memory = self._workspace.memory
+
+        def run_scenario(run: Run, limit: _RunLimit) -> RunResult:
             run.start(shadows)
             if collects_features:
                 memory.seen_features[:] = 0
@@ -141,6 +144,31 @@ class Simulator:
                 stop_reason = finish_requests(run, advance)
                 reason = run_final_queries(run, reason, advance) if stop_reason is None else stop_reason
             return _observe_run(run, reason, observers)
+
+        # A trace needs the log of each step.
+        return self._run_with_cache(run_scenario, scenario, work_limit, None if on_step else get_step_cache())
+
+    def _run_with_cache(
+        self,
+        run_scenario: Callable[[Run, _RunLimit], RunResult],
+        scenario: Scenario,
+        work_limit: int | None,
+        cache: StepCache | None,
+    ) -> RunResult:
+        event_count, limit = self._workspace.executed_event_count, _RunLimit(work_limit)
+        try:
+            with (
+                refund_work_on_error(CacheMismatchError),
+                select_step_cache(cache),
+                closing(self.create_run(scenario)) as run,
+            ):
+                return run_scenario(run, limit)
+        except CacheMismatchError:
+            if cache is None:
+                raise
+            cache.disable()
+            self._workspace.executed_event_count = event_count
+        return self._run_with_cache(run_scenario, scenario, work_limit, None)
 
     def resume(
         self,

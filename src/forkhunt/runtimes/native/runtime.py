@@ -4,6 +4,7 @@ import platform
 import resource
 from collections import defaultdict
 from copy import deepcopy
+from functools import partial
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -17,6 +18,7 @@ from forkhunt.model.daemon import Daemon
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import MAX_HEIGHTS
 from forkhunt.runtimes.interface import STEP_FAILED, Snapshots, StepError
+from forkhunt.runtimes.native.cached_node import CachedNode
 from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError
 from forkhunt.runtimes.native.events import FileTriggers
@@ -24,6 +26,7 @@ from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.node import STEP_WORK, NativeNode, NodeStart, Record
 from forkhunt.runtimes.native.processor import REQUIRED_HOST_FLAGS
 from forkhunt.runtimes.native.snapshots import NodeSnapshot
+from forkhunt.runtimes.step_cache import get_step_cache
 from forkhunt.runtimes.work_clock import charge_work
 
 # Unlike ctypes, cffi returns a defined value when a callback is interrupted before its first line.
@@ -54,10 +57,10 @@ class NativeInstance:
     context = 0
 
     def __init__(self, runtime: "NativeRuntime", seed: int) -> None:
-        self._runtime, self._seed = runtime, seed
+        self._runtime, self._seed, self._cache = runtime, seed, get_step_cache()
         self._saved_files: defaultdict[int, bytearray] = defaultdict(bytearray)
         # It is created at the START record.
-        self._node: NativeNode | None = None
+        self._node: NativeNode | CachedNode | None = None
         self._file_triggers = FileTriggers(())
         inbox = np.empty(2 * runtime.execution.message_size, np.uint8)
         # A slice of this buffer is `bytes`.
@@ -87,7 +90,7 @@ class NativeInstance:
         outbox_pointer[0] = self._outbox = _FFI.from_buffer(_OUTBOX_TYPE, records)
         return STEP_FAILED - len(records) if self._failure else len(records)
 
-    def _create_node(self, inbox: list[Record]) -> NativeNode | None:
+    def _create_node(self, inbox: list[Record]) -> NativeNode | CachedNode | None:
         """Remove the records up to START from `inbox`. Return the node, if there was a START."""
         while inbox:
             kind, argument, payload = inbox.pop(0)
@@ -101,7 +104,8 @@ class NativeInstance:
                 log_triggers = tuple(trigger for trigger in launch.triggers if trigger.log is not None)
                 common_launch = launch._replace(heights=MAX_HEIGHTS, triggers=log_triggers)
                 start = NodeStart(image, daemon, self._seed, argument, common_launch, self._saved_files)
-                self._node, self._saved_files = NativeNode(start, launch.heights), defaultdict(bytearray)
+                create_node = NativeNode if self._cache is None else partial(CachedNode, self._cache)
+                self._node, self._saved_files = create_node(start, launch.heights), defaultdict(bytearray)
                 return self._node
         charge_work(STEP_WORK)
         return None
@@ -123,7 +127,8 @@ class NativeInstance:
 
     def save(self) -> _InstanceSnapshot:
         """Return the state between two steps, or raise SnapshotError."""
-        node = None if self._node is None else NodeSnapshot(self._node)
+        real_node = self._node.get_node() if isinstance(self._node, CachedNode) else self._node
+        node = None if real_node is None else NodeSnapshot(real_node)
         return _InstanceSnapshot(
             self._seed, deepcopy(self._saved_files), node, self._file_triggers, self._failure
         )
