@@ -52,6 +52,21 @@ class NodeList(Record):
     limit: Annotated[int, Meta(ge=1)] | None = None
 
 
+class LogFilter(Record):
+    """The Go `function`, which has no results, returns at once if its message starts with one of `dropped`.
+
+    `message_register` counts the integer registers before the message, such as the one of a receiver.
+    With `caller_package`, only the calls from that package are dropped.
+    """
+
+    function: str
+    dropped: Annotated[
+        tuple[Annotated[str, Meta(pattern=r"^[ -~]{4,32}\Z")], ...], Meta(min_length=1, max_length=16)
+    ]
+    message_register: Annotated[int, Meta(ge=0, le=7)] = 1
+    caller_package: str | None = None
+
+
 class LogPatterns(Record):
     """Regular expressions for lines of standard output and error. Each of `votes` is one kind of vote.
 
@@ -71,6 +86,7 @@ class LogPatterns(Record):
     rejected: str | None = None
     evidence: str | None = None
     events: dict[Annotated[str, Meta(pattern=r"^[a-z0-9_]{1,40}$")], str] = {}
+    filter: LogFilter | None = None
 
     def get_event_patterns(self) -> dict[str, str]:
         """Return the pattern of each event by name: `events`, and the votes."""

@@ -43,6 +43,10 @@ class Revision(IntEnum):
     UNANSWERED_HEIGHTS = 8
     # The clocks of a described daemon's nodes differ by less than a millisecond.
     CLOCK_OFFSETS = 8
+    # The monitor thread of most Go processes sleeps until it has something to do.
+    SLEEPING_GO_MONITOR = 8
+    # The stub answers the reads of up to 3 KiB of unread bytes, and the polls of an empty epoll set.
+    STUB_POLLS_AND_LONG_READS = 8
 
 
 CURRENT_REVISION = max(Revision)

@@ -20,11 +20,13 @@ class DescriptorSlot(Struct, gc=False):
 
     shared: mmap
     number: int
+    # How much of the slot may be used.
+    size: int
 
     def update(self, unread: bytearray | None, may_write: bool) -> None:
         """Let the stub serve `unread` and then EAGAIN. With None, reads reach the supervisor."""
         offset = SLOTS_OFFSET + self.number * SLOT_SIZE
-        if unread is None or (end := _HEADER_SIZE + len(unread)) > SLOT_SIZE:
+        if unread is None or (end := _HEADER_SIZE + len(unread)) > self.size:
             self.shared[offset : offset + _HEADER_SIZE] = _pack_header(False, may_write, 0, 0)
         else:
             self.shared[offset : offset + end] = _pack_header(True, may_write, _HEADER_SIZE, end) + unread

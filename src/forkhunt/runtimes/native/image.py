@@ -12,21 +12,24 @@ from typing import Final, NamedTuple
 
 from forkhunt.files.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.files.native.elf import Elf, is_loadable, parse_elf
+from forkhunt.model.description import LogFilter
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.memory_files import MFD_ALLOW_SEALING, MFD_EXEC, create_memory_file
 from forkhunt.runtimes.native.breakpoints import Breakpoints
 from forkhunt.runtimes.native.errors import SandboxError
 from forkhunt.runtimes.native.functions import FunctionTable
+from forkhunt.runtimes.native.log_filter import compile_log_filter
 from forkhunt.runtimes.native.processor import replace_instructions
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import ThreadScheduler
-from forkhunt.runtimes.native.stub import PAGE_SIZE, build_stub
+from forkhunt.runtimes.native.stub import LOG_FILTER_OFFSET, PAGE_SIZE, build_stub
 
 # A Python that was built against an old glibc has no names for seals.
 _ADD_SEALS: Final = 1033
 _SEAL_SHRINK: Final = 0x2
 # F_SEAL_WRITE fails with EBUSY if the kernel still refers to a page after 150 ms (`memfd_wait_for_pins`).
 _SEAL_FUTURE_WRITE: Final = 0x10
+_GO_MAGIC: Final = b"\xff Go buildinf:"
 
 
 class ImageFile(NamedTuple):
@@ -54,6 +57,8 @@ class ExecutableImage:
 
     def __init__(self, build: bytes, name: str) -> None:
         self.name = name
+        # Whether a program of the build is written in Go.
+        self.has_go_code = _GO_MAGIC in build
         # Shared by the `SpinDetector` of each process.
         self.spin_addresses: set[int] = set()
         self.breakpoints: Breakpoints | None = None
@@ -95,6 +100,16 @@ class ExecutableImage:
     def function_table(self) -> FunctionTable:
         """The functions of the build's executable."""
         return FunctionTable(self.files[EXECUTABLE_PATH].content, self.get_program(EXECUTABLE_PATH)[1])
+
+    def apply_log_filter(self, log_filter: LogFilter) -> None:
+        """Change the code that all processes map. Reading the executable's file does not show that."""
+        start, elf = self.get_program(EXECUTABLE_PATH)
+        code = compile_log_filter(log_filter, self.function_table, elf, self.name)
+        assert LOG_FILTER_OFFSET + len(code.body) <= PAGE_SIZE
+        for offset, data in (LOG_FILTER_OFFSET, code.body), (start + code.offset, code.jump):
+            end = offset + len(data)
+            self._private_memory[offset:end] = self._private_memory[offset:end]
+            self._writable_memory[offset:end] = data
 
     def create_breakpoints(self, addresses: Sequence[int], offsets: Sequence[int]) -> Breakpoints:
         """`offsets` locate the `addresses` in the executable's file."""

@@ -23,6 +23,7 @@ from forkhunt.runtimes.native.errors import (
     SystemCallError,
     UnsupportedError,
 )
+from forkhunt.runtimes.native.go_monitor import GoMonitor
 from forkhunt.runtimes.native.hooks import Hooks
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.linux.clocks import Clocks
@@ -62,6 +63,7 @@ from forkhunt.runtimes.native.scheduler import (
 from forkhunt.runtimes.native.spin_loops import SpinDetector, SpinLoop
 from forkhunt.runtimes.native.stub import (
     CLOCK_NS,
+    EMPTY_EPOLL,
     INTERRUPT_SIGNAL,
     LOG_LENGTH,
     RAX,
@@ -99,6 +101,8 @@ _COUNTED_SPIN_MESSAGE: Final = (
     "exceeded its CPU time while a thread was suspended, as a loop without calls that counts its iterations "
     "does if it waits for that thread; set search.stages.threads = 0 for such a daemon"
 )
+# In one of this many Go processes, the monitor thread runs as on a real host, so no schedule is lost.
+_AWAKE_MONITOR_PERIOD: Final = 9
 _SYSCALL_SIZE: Final = 2
 # Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
 _SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
@@ -169,7 +173,7 @@ class Process:
         self._startup_end_ns: int | None = None
         schedule_random = Random(seed)
         self.scheduler = scheduler = ThreadScheduler(sandbox, schedule_random)
-        self._descriptors = descriptors = DescriptorTable(sandbox)
+        self._descriptors = descriptors = DescriptorTable(sandbox, revision)
         self._transfers = Transfers(sandbox, scheduler, descriptors)
         self._signals = Signals(sandbox, scheduler)
         self._memory = Memory(sandbox, descriptors, revision)
@@ -208,6 +212,8 @@ class Process:
         # Where the build's executable is loaded, unless this process runs another of its programs.
         self._executable_base: int | None = None
         self._hooks: Hooks | None = None
+        is_go = self._image.has_go_code and revision >= Revision.SLEEPING_GO_MONITOR
+        self._go_monitor = GoMonitor(sandbox, scheduler) if is_go and seed % _AWAKE_MONITOR_PERIOD else None
         self.call_hooks: dict[int, list[Callable[[], bool]]] = {}
         self.resumptions: list[Callable[[], None]] = []
         if revision >= Revision.SPIN_LOOPS:
@@ -275,6 +281,8 @@ class Process:
         self._reset_cpu_time()
         self._memory.mappings.compared_size = 0
         scheduler.follow_wall_clock()
+        if (go_monitor := self._go_monitor) is not None:
+            go_monitor.horizon_ns = horizon_ns
         while thread := (
             self._pick_beside_spin_loops(horizon_ns)
             if self._spin_loops
@@ -293,6 +301,8 @@ class Process:
             scheduler.run_start_ns = words[CLOCK_NS]
             self._run_thread(thread)
             scheduler.charge_cpu_time()
+            if go_monitor is not None:
+                go_monitor.observe_stop(thread)
         if self._memory.mappings.writable:
             self._memory.mappings.collect_stores()
         if self._sandbox.is_overdue:
@@ -342,11 +352,14 @@ class Process:
         sandbox, scheduler = self._sandbox, self.scheduler
         words, frame, runnable = sandbox.words, sandbox.frame, scheduler.runnable
         mappings, refusals, call_hooks = self._memory.mappings, self.refusals, self.call_hooks
+        descriptors = self._descriptors
         time_slice = scheduler.draw_time_slice() if runnable else MAX_TIME_SLICE
         while True:
             if thread.pending_signals:
                 self._signals.deliver_pending(thread)
             words[TIME_SLICE] = time_slice
+            epoll_number, ready_watches = descriptors.polled_set
+            words[EMPTY_EPOLL] = -1 if ready_watches else epoll_number
             try:
                 sandbox.resume()
                 is_spinning = frame[SIGNAL_INFO_OFFSET] != _SIGSYS and self._pass_hidden_traps(thread)
@@ -440,6 +453,8 @@ class Process:
         if self.call_count >= self._metered_end_count:
             self._reset_cpu_time()
         self.scheduler.expire_deadlines()
+        if self._go_monitor is not None:
+            self._go_monitor.check_progress()
 
     def _reset_cpu_time(self) -> None:
         self._metered_end_count = self.call_count + _METERED_CALL_COUNT

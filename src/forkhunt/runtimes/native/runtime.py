@@ -166,6 +166,8 @@ class NativeRuntime:
                 "describe the daemon in a [daemon] table of the campaign file"
             )
         self.image = ExecutableImage(content, f"build {build.path}")
+        if daemon.log_patterns.filter is not None:
+            self.image.apply_log_filter(daemon.log_patterns.filter)
         self.daemon = daemon
         # Each instance holds three descriptors, and a run can have several hundred instances.
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -179,7 +179,8 @@ class Sandbox:
 
             # Between steps, the log is empty, and the signal stack has only the frame.
             frame_offset = self.words[stub.FRAME_ADDRESS] - stub.SHARED_ADDRESS
-            for start, end in (0, stub.SETUP_DATA_OFFSET), (frame_offset, stub.LOG_OFFSET):
+            slots = stub.SLOTS_OFFSET, stub.SLOTS_OFFSET + stub.SLOT_SIZE * self.words[stub.USED_SLOT_COUNT]
+            for start, end in (0, stub.SETUP_DATA_OFFSET), (frame_offset, stub.LOG_OFFSET), slots:
                 os.pwrite(shared_file.fileno(), self.shared[start:end], start)
             self._listener.fork_process(
                 self.words, other.words, shared_file.fileno(), check_alive, adopt_child

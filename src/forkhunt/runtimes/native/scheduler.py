@@ -196,6 +196,12 @@ class ThreadScheduler:
             ),
         )
 
+    def extend_wait(self, thread: Thread, deadline_ns: int) -> None:
+        """Move the deadline of the blocked `thread`."""
+        assert thread.wait is not None
+        thread.wait = replace(thread.wait, deadline_ns=deadline_ns)
+        self.deadlines[thread.wake] = deadline_ns
+
     def yield_thread(self, result: int) -> None:
         """Let another runnable thread go first. The current call then returns `result`."""
         self.block(None)

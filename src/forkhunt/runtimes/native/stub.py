@@ -4,8 +4,8 @@ Seccomp turns each of the client's system calls into SIGSYS. The stub's handler 
 memory that it shares with the supervisor, so the signal frame exposes every register. It waits until
 the supervisor has edited that frame, or replaced it with another thread's, and returns into it.
 
-That round trip costs two context switches, so the stub itself answers clock reads, and the socket
-reads and writes that the supervisor has prepared (call_buffer.py).
+That round trip costs two context switches, so the stub itself answers clock reads, empty polls, and the
+socket reads and writes that the supervisor has prepared (call_buffer.py).
 """
 
 import signal
@@ -18,7 +18,7 @@ from llvmlite import binding
 PAGE_SIZE: Final = 4096
 STUB_ADDRESS: Final = 0x10000
 SHARED_ADDRESS: Final = 0x20000
-SHARED_SIZE: Final = 0x30000
+SHARED_SIZE: Final = 0xE0000
 CLIENT_START: Final = 0x100000
 CLIENT_END: Final = 0x7FFF_0000_0000
 # No kernel implements this number. Seccomp reports it to the supervisor.
@@ -35,6 +35,8 @@ ENTRY_OFFSET: Final = 0x200
 HANDLER_OFFSET: Final = 0x280
 VDSO_OFFSET: Final = 0x800
 _TIME_OF_DAY_OFFSET: Final = 0x900
+# The rest of the page is free for log_filter.py.
+LOG_FILTER_OFFSET: Final = 0xA00
 
 # Indexes of the 64-bit words at the start of the shared memory.
 CLIENT_TURN: Final = 0  # 1 from the supervisor's reply until the stub's next notification.
@@ -48,19 +50,21 @@ LOG_LENGTH: Final = 7
 PAUSES_AFTER_CALLS: Final = 8  # 0 to run the client right after the host calls.
 LOGS_SOCKET_OPTIONS: Final = 9  # 0 if only SO_RCVTIMEO matters to the supervisor.
 SERVES_TIME_OF_DAY: Final = 10  # 0 if the vDSO makes a system call for gettimeofday.
+EMPTY_EPOLL: Final = 11  # The descriptor of an epoll set without ready watches, or -1.
+USED_SLOT_COUNT: Final = 12
 
 # Offsets in the shared memory.
 HOST_CALLS_OFFSET: Final = 0x100
 SETUP_DATA_OFFSET: Final = 0x1000
 SIGNAL_STACK_OFFSET: Final = 0x8000
 SIGNAL_STACK_SIZE: Final = 0x8000
-SLOTS_OFFSET: Final = 0x10000
-LOG_OFFSET: Final = 0x20000
+LOG_OFFSET: Final = 0x10000
 LOG_CAPACITY: Final = 0x10000
+SLOTS_OFFSET: Final = 0x20000
 
 # One slot for each low descriptor: may read, may write, then the range of its unread bytes in the slot.
 SLOT_HEADER: Final = struct.Struct("<??xxHH")
-SLOT_SIZE: Final = 256
+SLOT_SIZE: Final = 3072
 SLOT_COUNT: Final = 256
 # A descriptor, then the length of the written bytes that follow, or minus the length of a read.
 LOG_HEADER: Final = struct.Struct("<Ii")
@@ -145,6 +149,17 @@ check_frame:
     cmp rax, 1                      # read is 0 and write is 1
     jb read_slot
     je log_write
+    cmp rax, 281                    # epoll_pwait
+    jne check_option
+    cmp r12, {_word(EMPTY_EPOLL)}
+    jne notify
+    test ecx, ecx                   # the capacity
+    jle notify
+    mov rax, {_saved("r10")}        # the timeout
+    test rax, rax
+    jz answer
+    jmp notify
+check_option:
     cmp rax, 54                     # setsockopt
     jne check_socket_call
     cmp ecx, 20                     # SO_RCVTIMEO
@@ -371,7 +386,8 @@ call_gettimeofday:
 """
 
 
-def _assemble(source: str) -> bytes:
+def assemble_code(source: str) -> bytes:
+    """Return the machine code of the assembly `source`."""
     binding.initialize_native_target()
     binding.initialize_native_asmprinter()
     binding.initialize_native_asmparser()
@@ -418,5 +434,5 @@ def _encode_headers() -> bytes:
 @cache
 def build_stub() -> bytes:
     """Return the stub as an ELF file of one page."""
-    code = _assemble(_SOURCE)[ENTRY_OFFSET:]
+    code = assemble_code(_SOURCE)[ENTRY_OFFSET:]
     return (_encode_headers().ljust(ENTRY_OFFSET, b"\0") + code).ljust(PAGE_SIZE, b"\0")

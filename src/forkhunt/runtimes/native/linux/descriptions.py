@@ -7,13 +7,15 @@ from typing import Final, TypeVar
 
 from msgspec import Struct
 
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.call_buffer import DescriptorSlot
 from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.sandbox import Sandbox
 from forkhunt.runtimes.native.scheduler import WaitQueue
-from forkhunt.runtimes.native.stub import SLOT_COUNT
+from forkhunt.runtimes.native.stub import SLOT_COUNT, SLOT_SIZE, USED_SLOT_COUNT
 
 DESCRIPTOR_LIMIT: Final = 4096
+_SHORT_SLOT_SIZE: Final = 256
 
 
 class FileDescription:
@@ -89,8 +91,11 @@ DescriptionType = TypeVar("DescriptionType", bound=FileDescription)
 class DescriptorTable:
     """`entries` maps each open descriptor to its description."""
 
-    def __init__(self, sandbox: Sandbox) -> None:
+    def __init__(self, sandbox: Sandbox, revision: Revision) -> None:
         self._sandbox = sandbox
+        self._has_fast_stub = revision >= Revision.STUB_POLLS_AND_LONG_READS
+        # The descriptor and the ready watches of the epoll set whose empty polls the stub answers.
+        self.polled_set: tuple[int, dict[Watch, None]] = -1, {}
         self.entries: dict[int, FileDescription] = {}
         self.close_on_exec_numbers: set[int] = set()
         # No number below this is free.
@@ -125,9 +130,16 @@ class DescriptorTable:
             description.flags &= ~os.O_CLOEXEC
             self.close_on_exec_numbers.add(number)
         if description.slot is None and number < SLOT_COUNT:
-            description.slot = DescriptorSlot(self._sandbox.shared, number)
+            size, words = SLOT_SIZE if self._has_fast_stub else _SHORT_SLOT_SIZE, self._sandbox.words
+            description.slot = DescriptorSlot(self._sandbox.shared, number, size)
+            words[USED_SLOT_COUNT] = max(words[USED_SLOT_COUNT], number + 1)
             description.update_slot()
         return number
+
+    def select_polled_set(self, number: int, ready: dict[Watch, None]) -> None:
+        """Let the stub answer the polls of the epoll set `number` while `ready` is empty."""
+        if self._has_fast_stub:
+            self.polled_set = number & 0xFFFFFFFF, ready
 
     def set_close_on_exec(self, number: int, is_set: bool) -> int:
         """Store the flag, which has no effect without exec, and return `number`."""
@@ -141,6 +153,8 @@ class DescriptorTable:
         description = self.get(number)
         number &= 0xFFFFFFFF
         del self.entries[number]
+        if number == self.polled_set[0]:
+            self.polled_set = -1, {}
         self.close_on_exec_numbers.discard(number)
         self._lowest_free = min(self._lowest_free, number)
         if description.slot is not None and description.slot.number == number:

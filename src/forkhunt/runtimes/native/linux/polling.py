@@ -138,6 +138,7 @@ class Polling:
         if capacity <= 0:
             return -errno.EINVAL
 
+        self._descriptors.select_polled_set(number, epoll.ready)
         attempt = partial(self._store_events, epoll, address, capacity)
         return self._wait(attempt, [epoll.waiters], timeout_ns)
 
