@@ -93,29 +93,34 @@ class Paths:
         if not path:
             raise SystemCallError(errno.ENOENT)
         root = self._volume.root
-        location = _Location(root, "", root if path.startswith("/") else self._get_start(number))
+        file: File | None = root if path.startswith("/") else self._get_start(number)
+        # A `_Location` for each component would take most of the time of a long path.
+        directory, name, has_trailing_slash, description = root, "", False, None
         names, symlink_count = [name for name in reversed(path.split("/")) if name], 0
         while names:
-            directory, name = location.get_file(), names.pop()
-            if not isinstance(directory, Directory):
-                raise SystemCallError(errno.ENOTDIR)
+            if not isinstance(file, Directory):
+                raise SystemCallError(errno.ENOENT if file is None else errno.ENOTDIR)
+            directory, name = file, names.pop()
             is_system_path = directory is root and name in ("dev", "proc")
             if is_system_path and (match := _DESCRIPTOR_PATH.match("/".join(("", name, *reversed(names))))):
                 del names[len(names) - match[0].count("/") + 1 :]
                 location = self._resolve_descriptor(match, bool(names) or follows_symlink)
+                directory, name, file, has_trailing_slash, description = location
                 continue
-            if len(encode_path(name)) > _MAX_NAME_SIZE:
+            if (link := directory.entries.get(name)) is not None:
+                file = link.file
+            elif len(encode_path(name)) > _MAX_NAME_SIZE:
                 raise SystemCallError(errno.ENAMETOOLONG)
-            file: File | None = {".": directory, "..": directory.get_parent()}.get(name)
-            if name in directory.entries:
-                file = directory.entries[name].file
+            else:
+                file = directory if name == "." else directory.get_parent() if name == ".." else None
             if isinstance(file, Symlink) and (names or follows_symlink):
                 if (symlink_count := symlink_count + 1) > _MAX_SYMLINK_COUNT:
                     raise SystemCallError(errno.ELOOP)
                 target = decode_path(bytes(file.content))
                 names += filter(None, reversed(target.split("/")))
                 file, name = root if target.startswith("/") else directory, ""
-            location = _Location(directory, name, file, path.endswith("/"))
+            has_trailing_slash, description = path[-1] == "/", None
+        location = _Location(directory, name, file, has_trailing_slash, description)
         if location.has_trailing_slash and not isinstance(location.file, Directory | None):
             raise SystemCallError(errno.ENOTDIR)
         return location
