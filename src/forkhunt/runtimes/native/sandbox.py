@@ -47,7 +47,9 @@ _UNMETERED_SECONDS: Final = 0.05
 _MAX_PATH_LENGTH: Final = 4096
 VIEW_NAMES: Final = ("shared", "words", "frame", "registers")
 # What belongs to the host's process. A snapshot copies the other attributes of a sandbox.
-_PROCESS_NAMES: Final = frozenset({*VIEW_NAMES, "_child", "_listener", "_memory", "_resources", "_release"})
+_PROCESS_NAMES: Final = frozenset(
+    {*VIEW_NAMES, "tracer", "_child", "_listener", "_memory", "_resources", "_release"}
+)
 # An estimate of the shared memory, the page tables and the kernel's other structures.
 _PROCESS_OVERHEAD_SIZE: Final = 1 << 20
 
@@ -165,6 +167,7 @@ class Sandbox:
     def fork(self) -> "Sandbox":
         """Return a sandbox with a copy-on-write copy of the process. It lacks the state of `__getstate__`."""
         other = object.__new__(Sandbox)
+        other.tracer = None
         with contextlib.ExitStack() as resources, other._create_shared_memory() as shared_file:
 
             def adopt_child(listener: Listener) -> None:
