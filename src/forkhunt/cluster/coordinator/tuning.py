@@ -1,4 +1,4 @@
-"""The coordinator's tuning constants. The reducer reads some: see `checkpoint.HEADER` before a change."""
+"""The coordinator's tuning constants. The reducer reads some: see `checkpoint.VERSION` before a change."""
 
 from typing import Final
 

@@ -1,13 +1,15 @@
-"""Checkpoints spare a starting coordinator the replay of the whole log. Nothing depends on one."""
+"""A checkpoint summarizes a prefix of the log, which a starting coordinator then need not replay.
+
+It stays valid across upgrades while `VERSION` and `CHECK_VERSION` do. Nothing else depends on one.
+"""
 
 import asyncio
-import hashlib
 import io
 import logging
+import zlib
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
-from pathlib import Path
+from functools import cache, partial
 from typing import Final
 
 import msgspec
@@ -15,24 +17,16 @@ import zstandard
 
 from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.records import CHECK_VERSION, Envelope
 from forkhunt.cluster.storage.losses import has_unread_restore
 from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
 from forkhunt.cluster.transport.errors import REQUEST_ERRORS, RequestError
 from forkhunt.cluster.transport.peers import MIN_UPLOAD_RATE, Peer, call_hedged, call_with_retries
 from forkhunt.model.errors import UnavailableError
 
-
-def compute_header(package_directory: Path) -> bytes:
-    """Return a first line that changes with any source of `CoordinatorState` or of the reducer."""
-    paths = (
-        path for name in ("cluster", "files", "model") for path in (package_directory / name).rglob("*.py")
-    )
-    digest = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(paths)))).hexdigest()
-    return f"forkhunt checkpoint {digest}\n".encode()
-
-
-# A checkpoint with another header is ignored.
-HEADER: Final = compute_header(Path(__file__).parents[3])
+# Raise it if the reducer gives another state for records that a released version has applied. Coordinators
+# then replay the log once. tests/cluster/test_checkpoint_versions.py detects such a change.
+VERSION: Final = 2
 RECORDS_PER_CHECKPOINT: Final = 200_000
 CHECK_INTERVAL_S: Final = 10.0
 HEDGE_DELAY_S: Final = 0.3
@@ -42,18 +36,35 @@ UPLOAD_TIMEOUT_S: Final = 100.0
 _logger = logging.getLogger(__name__)
 
 
+def _get_version_line() -> bytes:
+    return f"forkhunt checkpoint {VERSION}, checks {CHECK_VERSION}".encode()
+
+
+@cache
+def _list_field_hashes() -> frozenset[bytes]:
+    """Return a hash of each stored field of the state and the records that this release knows."""
+    _, schemas = msgspec.json.schema_components([CoordinatorState, Envelope])
+    names = (
+        f"{schema['title']}.{name}" for schema in schemas.values() for name in schema.get("properties", ())
+    )
+    return frozenset(b"%08x" % zlib.crc32(name.encode()) for name in names)
+
+
 def compress_checkpoint(encoded_state: bytes) -> bytes:
     """Return the checkpoint for a state in MessagePack."""
-    return HEADER + zstandard.ZstdCompressor(level=1, write_checksum=True).compress(encoded_state)
+    content = zstandard.ZstdCompressor(level=1, write_checksum=True).compress(encoded_state)
+    return b"\n".join([_get_version_line(), b" ".join(sorted(_list_field_hashes())), content])
 
 
 def decode_checkpoint(data: bytes) -> CoordinatorState | None:
     """Return the state in `data`, or None if it is corrupt or of another version."""
-    if not data.startswith(HEADER):
+    version_line, field_hashes, compressed, *_ = *data.split(b"\n", 2), b"", b""
+    # A release with a field that this one lacks can have applied a record that this one must refuse.
+    if version_line != _get_version_line() or not _list_field_hashes().issuperset(field_hashes.split()):
         return None
     try:
         decompressor = zstandard.ZstdDecompressor().decompressobj()
-        content = decompressor.decompress(data[len(HEADER) :])
+        content = decompressor.decompress(compressed)
         return msgspec.msgpack.decode(content, type=CoordinatorState) if decompressor.eof else None
     except (zstandard.ZstdError, msgspec.DecodeError):
         return None
