@@ -26,7 +26,7 @@ from forkhunt.model.finding import Report
 
 def read_entries(directory: Path) -> list[Entry]:
     with tempfile.TemporaryDirectory() as copy:
-        shutil.copy(directory / "log.sqlite", copy)
+        shutil.copytree(directory, copy, ignore=shutil.ignore_patterns("builds"), dirs_exist_ok=True)
         with closing(LogStore(Path(copy))) as store:
             return store.read_page({})
 

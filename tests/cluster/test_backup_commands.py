@@ -397,7 +397,7 @@ def test_backup_copies_no_tombstone_from_a_node_that_has_yet_to_replace_it(tmp_p
         assert nodes.run_maintenance(0, 1, 2)
         nodes.write_entries([Entry(7, 0, TOMBSTONE_DATA)], 0)
         nodes.write_entries([create_payload(7, 0)], 1, 2)
-        nodes.run_step(backup._copy_entries(list(nodes.peers), store, {7: 1}, {7: 1}))
+        nodes.run_step(backup._copy_entries(list(nodes.peers), store, {7: 1}, {7: 1}, backup._References()))
         assert store.read_page({}) == [create_payload(7, 0)]
 
 

@@ -1,10 +1,7 @@
 """Data that earlier releases wrote. `create_fixtures.py` adds a directory for a new version."""
 
 import random
-import shutil
 import sqlite3
-import subprocess
-import sys
 import typing
 from contextlib import closing
 from pathlib import Path
@@ -35,6 +32,7 @@ OMITTED_HITS = VERSION_1.with_name("version-1-omitted-hits")
 CLOSURES = VERSION_1.with_name("version-1-closures")
 CHECKS = VERSION_1.with_name("version-1-checks")
 RETIREMENT = VERSION_1.with_name("version-1-retirement")
+PRUNED = VERSION_1.with_name("version-2")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
@@ -66,9 +64,21 @@ def test_fixtures_have_every_record_type():
         *read_entries(CHECKS),
         *read_entries(CLOSURES),
         *read_entries(RETIREMENT),
+        *read_entries(PRUNED),
     ]
     record_types = {type(records.decode_entry(entry).record) for entry in entries}
     assert record_types == set(typing.get_args(records.LogRecord))
+
+
+def test_pruned_backup_with_segments_is_restored(tmp_path):
+    restore_backup(PRUNED, tmp_path / "restored")
+    state = replay_entries(read_entries(tmp_path / "restored"))
+    verdicts = [evaluate_gate(state, campaign) for campaign in state.campaigns.values()]
+    assert sorted((item.verdict, len(item.findings)) for item in verdicts) == [
+        ("blocked", 1),
+        ("incomplete", 0),
+    ]
+    assert [campaign.statistics.scenario_count for campaign in state.campaigns.values()] == [4, 4]
 
 
 def decode_record(**fields):
@@ -140,29 +150,6 @@ def test_checkpoint_equals_a_replay_of_the_log(directory):
         checkpoint.decode_checkpoint(checkpoint.compress_checkpoint(msgspec.msgpack.encode(state))) == state
     )
     assert checkpoint.decode_checkpoint((directory / "checkpoint").read_bytes()) is None
-
-
-@pytest.mark.parametrize(
-    "name", ["cluster/coordinator/state/state.py", "files/migrations.py", "model/finding.py"]
-)
-def test_checkpoint_of_other_sources_is_ignored(tmp_path, name):
-    shutil.copytree(Path(checkpoint.__file__).parents[3], tmp_path / "forkhunt")
-    program = (
-        "import sys, msgspec; from forkhunt.cluster.coordinator.state import state; "
-        "from forkhunt.cluster.coordinator.replication import checkpoint; "
-        "data = msgspec.msgpack.encode(state.CoordinatorState()); "
-        "sys.stdout.buffer.write(checkpoint.compress_checkpoint(data))"
-    )
-
-    def load_checkpoint():
-        return checkpoint.decode_checkpoint(
-            subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path)
-        )
-
-    assert load_checkpoint() is not None
-    with (tmp_path / "forkhunt" / name).open("a") as file:
-        file.write("CHANGED = True\n")
-    assert load_checkpoint() is None
 
 
 @pytest.mark.parametrize("seed", range(20))

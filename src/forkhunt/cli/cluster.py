@@ -16,7 +16,7 @@ from forkhunt.cluster.host import disk
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
-from forkhunt.model.campaign import CLIENT_NAME
+from forkhunt.model.campaign import CLIENT_NAME, parse_duration
 from forkhunt.model.errors import InputError
 
 app = typer.Typer()
@@ -183,6 +183,25 @@ def back_up_cluster(
     output.print_result(result | {"lost_builds": manifest.lost_builds}, "\n".join(lines), as_json)
 
 
+@app.command("prune")
+def prune_cluster(
+    older_than: Annotated[
+        str, typer.Option(metavar="DURATION", help="The time since a retirement, or the end of a check.")
+    ],
+    directory: options.ClusterOption = options.DEFAULT_DIRECTORY,
+    identity: options.IdentityOption = None,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Free the bulk records and builds of retired builds and finished checks. All evidence stays."""
+    older_than_s = parse_duration(older_than)
+    result = ClusterClient(Cluster(directory), identity or "admin").prune_data(older_than_s)
+    text = (
+        f"pruned sets of builds: {result.build_set_count}; pruned checks: {result.check_count}\n"
+        "the storage nodes free the space in the background; see `forkhunt cluster status`"
+    )
+    output.print_result(result, text, as_json)
+
+
 @app.command("restore")
 def restore_cluster(
     backup: Annotated[Path, typer.Argument(metavar="BACKUP", help="A directory that `backup` wrote.")],
@@ -209,6 +228,8 @@ def _print_statuses(local: LocalCluster, statuses: list[NodeStatus], as_json: bo
         detail = status.error or f"{status.record_count} records"
         if status.is_verifying:
             detail += ", still verifying"
+        if status.is_pruning:
+            detail += ", still pruning"
         if status.worker_count:
             detail += f", {status.worker_count} workers with {status.executor_count} executors"
         lines.append(f"{status.name:<15}{status.address:<22} {status.state:<13}{detail}")

@@ -403,6 +403,19 @@ class WorkerStatus(Struct):
     failed_build_sets: list[str] = []
 
 
+class PruneRequest(Struct, forbid_unknown_fields=True):
+    """Free the data of the builds that retired, and of the checks that finished, at least this long ago."""
+
+    older_than_s: Annotated[float, Meta(ge=0)]
+
+
+class PruneResult(Struct):
+    """The build sets and checks whose data is freed, by this prune or by earlier ones."""
+
+    build_set_count: int
+    check_count: int
+
+
 class NodeStatus(Struct):
     """`build_count` is set for storage nodes, and the counts of workers and executors for coordinators.
 
@@ -419,6 +432,7 @@ class NodeStatus(Struct):
     executor_count: int | None = None
     # Whether a storage node is still verifying the older part of its disk, in the background.
     is_verifying: bool = False
+    is_pruning: bool = False
 
 
 class Health(Struct):

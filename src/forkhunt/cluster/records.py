@@ -1,5 +1,6 @@
 """The stored records. A change that old data cannot be decoded under needs a new `RECORD_VERSION`."""
 
+import hashlib
 from typing import Final, Literal
 
 import msgspec
@@ -17,6 +18,7 @@ from forkhunt.cluster.tasks import (
     RerunTask,
     ScenarioTask,
 )
+from forkhunt.cluster.timeline import Timeline
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.code_path import CodePath
 from forkhunt.model.coverage import Coverage
@@ -397,6 +399,56 @@ class BackupRestored(BaseRecord):
     created_at: float
 
 
+class CampaignTotals(Record):
+    """The fields of a `CampaignState` that its bulk records give, under their names there."""
+
+    statistics: Statistics
+    timeline: Timeline
+    close_reason: CloseReason | None
+    elapsed_s: float
+    next_part: int
+    explored_count: int
+    completed_unit_count: int
+    repeated_counts: dict[str, int]
+    unit_cpu_seconds: float
+    work_seconds: float
+    search_cpu_seconds: float
+    legacy_search_seconds: float
+    completed_event_budget: int
+    feature_count: int
+    hit_count: int
+    peak_fleet: tuple[int, int]
+
+
+class BuildSetTotals(Record):
+    """As `CampaignTotals`, for a `BuildState`."""
+
+    cpu_seconds: dict[str, float]
+    over_budget_fork_count: int
+
+
+class BuildSetPruned(BaseRecord):
+    """The summary of the bulk records of a retired build set. Its digests then stay retired for ever."""
+
+    build_set: str
+    actor: str
+    hits: dict[str, int]
+    untested_counts: dict[str, int]
+    totals: BuildSetTotals
+    campaigns: dict[str, CampaignTotals]
+
+
+class LogPruned(BaseRecord):
+    """Storage nodes may free the bulk records and builds of the prefix `lengths`, which has their summaries.
+
+    They keep those of the build sets, campaigns, checks and builds whose `hash_kept_id` is in `kept_hashes`.
+    """
+
+    lengths: Lengths
+    kept_hashes: tuple[int, ...]
+    actor: str
+
+
 LogRecord = (
     Payload
     | CampaignStarted
@@ -423,6 +475,8 @@ LogRecord = (
     | RegressionAdded
     | CampaignRetired
     | CampaignRevived
+    | BuildSetPruned
+    | LogPruned
     | CheckRecord
 )
 
@@ -435,6 +489,8 @@ class Envelope(msgspec.Struct, array_like=True):
     record: LogRecord
 
 
+PRUNED_RECORD: Final = Payload(b"")
+_PRUNED_SUFFIX: Final = msgspec.msgpack.encode(PRUNED_RECORD)
 _decoder: Final = msgspec.msgpack.Decoder(Envelope)
 
 
@@ -443,8 +499,25 @@ def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
     data = msgspec.msgpack.encode(Envelope(RECORD_VERSION, dependencies, record))
     _decoder.decode(data)
     # Storage nodes find the builds that they need by searching the entries for these records' tags.
-    is_plain = len(data) <= MAX_PLAIN_ENTRY_SIZE or isinstance(record, CampaignStarted | CheckFinished)
+    is_plain = len(data) <= MAX_PLAIN_ENTRY_SIZE or isinstance(
+        record, CampaignStarted | CheckFinished | LogPruned
+    )
     return data if is_plain else zstandard.compress(data, 1)
+
+
+def encode_pruned_entry(dependencies: Lengths) -> bytes:
+    """Return the data that replaces a freed entry. Later entries of its stream rely on `dependencies`."""
+    return encode_entry(PRUNED_RECORD, dependencies) if dependencies else b""
+
+
+def is_pruned_entry(entry: Entry) -> bool:
+    """Test whether `entry` is a result of `encode_pruned_entry`, or a tombstone."""
+    return not entry.data or entry.data.endswith(_PRUNED_SUFFIX)
+
+
+def hash_kept_id(item_id: str) -> int:
+    """Return the hash for `LogPruned`. A collision only keeps more."""
+    return int.from_bytes(hashlib.sha256(item_id.encode()).digest()[:7])
 
 
 def get_payload_data(record: LogRecord) -> bytes:
@@ -454,6 +527,8 @@ def get_payload_data(record: LogRecord) -> bytes:
 
 def decode_entry(entry: Entry) -> Envelope:
     """Return the content of `entry`. An unknown record is never skipped: it could forbid `clean`."""
+    if not entry.data:
+        return Envelope(RECORD_VERSION, {}, PRUNED_RECORD)
     try:
         is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
         data = zstandard.decompress(entry.data) if is_compressed else entry.data

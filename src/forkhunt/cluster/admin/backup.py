@@ -22,9 +22,10 @@ from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_databas
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, WAL_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
+from forkhunt.cluster.storage.retention import Retention, find_retention
 from forkhunt.cluster.storage.sealing import Sealer
 from forkhunt.cluster.storage.segments import SEGMENTS_NAME
-from forkhunt.cluster.streams import Entry, Lengths, covers_lengths, create_stream_id
+from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, create_stream_id, unite_lengths
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, call_hedged, connect_storage, create_session
@@ -57,29 +58,68 @@ class Manifest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         return {key: length for key, length in (self.lengths | self.orphan_lengths).items() if length}
 
 
+class _References:
+    """The builds, and the parts of recordings, that the added entries name and that no prune has freed."""
+
+    def __init__(self) -> None:
+        self._retention = Retention()
+        self._builds: set[tuple[str, Position]] = set()
+        self._parts: set[str] = set()
+
+    def add_entries(self, entries: Iterable[Entry]) -> None:
+        for entry in entries:
+            if retention := find_retention(entry):
+                self._retention = max(self._retention, retention, key=lambda item: item.generation)
+            self._builds.update(
+                (digest, (entry.stream, entry.index)) for digest in find_build_references([entry])
+            )
+            # Only the search of a damaged entry can fail, and its recordings cannot be read in any case.
+            with suppress(zstandard.ZstdError):
+                is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
+                self._parts.update(
+                    find_part_digests(zstandard.decompress(entry.data) if is_compressed else entry.data)
+                )
+
+    def list_digests(self) -> set[str]:
+        return self._parts.union(
+            digest for digest, position in self._builds if self._retention.requires_build(digest, position)
+        )
+
+
 def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
     """Copy everything that is saved into the empty `directory` while the cluster runs, and verify it."""
     _require_empty_directory(directory)
-    created_at, health = time.time(), ClusterClient(cluster, identity).get_health()
-    # A coordinator's prefix is saved. Records of an earlier release can also refer to orphans beyond it.
-    manifest = Manifest(1, created_at, health.lengths, [], orphan_lengths=health.orphan_lengths)
+    manifest, client = Manifest(1, time.time(), {}, []), ClusterClient(cluster, identity)
 
-    async def copy_data() -> None:
+    async def copy_data(log: LogStore, references: _References) -> bool:
+        """Extend the backup to the current prefix. Return False if a prune may have overtaken that."""
+        # A coordinator's prefix is saved. Records of an earlier release can also refer to orphans beyond it.
+        health = await asyncio.to_thread(client.get_health)
+        manifest.lengths = unite_lengths([manifest.lengths, health.lengths])
+        manifest.orphan_lengths = health.orphan_lengths
         async with create_session(cluster, identity) as session:
             nodes, store = connect_storage(session, cluster), BlobStore(directory / "builds")
-            with closing(LogStore(directory)) as log:
-                digests = await _copy_entries(nodes, log, manifest.get_stored_lengths(), manifest.lengths)
-                log.flush_wal()
-                manifest.version = 2 if log.segments.get_lengths() else 1
-            for digest in sorted(digests):
+            has_pruned_entry = await _copy_entries(
+                nodes, log, manifest.get_stored_lengths(), manifest.lengths, references
+            )
+            log.flush_wal()
+            known_lost, manifest.lost_builds = set(manifest.lost_builds), []
+            for digest in sorted(references.list_digests().difference(manifest.builds)):
                 try:
                     await _call_any_node(nodes, partial(download_build, digest, store))
                     manifest.builds.append(digest)
                 except RequestError:
                     manifest.lost_builds.append(digest)
+        return not has_pruned_entry and known_lost.issuperset(manifest.lost_builds)
 
+    disk.create_directory(directory)
     with _report_corruption(directory):
-        asyncio.run(copy_data())
+        with closing(LogStore(directory)) as log:
+            references = _References()
+            # The records that explain freed data were saved before it was freed, so the next prefix has them.
+            while not asyncio.run(copy_data(log, references)):
+                pass
+            manifest.version = 2 if log.segments.get_lengths() else 1
         _verify_data(directory, manifest)
     write_atomically(directory / MANIFEST_NAME, msgspec.json.encode(manifest), PRIVATE_MODE)
     return manifest
@@ -113,28 +153,14 @@ def restore_backup(backup: Path, directory: Path) -> str:
     return record.id
 
 
-def _find_references(entries: Iterable[Entry]) -> set[str]:
-    """Return the digests of the builds, and of the parts of recordings, that `entries` name."""
-    digests: set[str] = set()
-    for entry in entries:
-        digests |= find_build_references([entry])
-        # Only the search of a damaged entry can fail, and its recordings cannot be read in any case.
-        with suppress(zstandard.ZstdError):
-            is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
-            digests.update(
-                find_part_digests(zstandard.decompress(entry.data) if is_compressed else entry.data)
-            )
-    return digests
-
-
 def _verify_data(directory: Path, manifest: Manifest) -> None:
     """Raise `CorruptDatabaseError` unless a node that starts on `directory` finds all of `manifest`."""
-    referenced: set[str] = set()
+    references = _References()
     with closing(LogStore(directory)) as log:
         log.verify_structure()
         try:
             for stream in log.lengths:
-                referenced |= _find_references(log.read_intact_entries(stream, 0))
+                references.add_entries(log.read_intact_entries(stream, 0))
         except UnavailableError as error:  # A record of a later release.
             raise InputError(str(error)) from None
         if log.damaged or log.lengths != manifest.get_stored_lengths():
@@ -142,7 +168,8 @@ def _verify_data(directory: Path, manifest: Manifest) -> None:
     store = BlobStore(directory / "builds")
     asyncio.run(store.verify_all_blobs())
     if (
-        missing := referenced.difference(manifest.lost_builds)
+        missing := references.list_digests()
+        .difference(manifest.lost_builds)
         .union(manifest.builds)
         .difference(store.digests)
     ):
@@ -192,8 +219,10 @@ def _delete_directories(*paths: Path) -> None:
         shutil.rmtree(path, ignore_errors=True)
 
 
-async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths, applied: Lengths) -> set[str]:
-    """Copy the prefix `lengths`, and return the digests of the builds that it names."""
+async def _copy_entries(
+    nodes: list[Peer], log: LogStore, lengths: Lengths, applied: Lengths, references: _References
+) -> bool:
+    """Copy the prefix `lengths`, and return whether a prune had freed one of its entries."""
 
     async def read_page(node: Peer) -> list[Entry]:
         reply = await node.post("/v1/pull", PullRequest(cursors=log.lengths, build_hashes=[]), PullReply)
@@ -204,14 +233,14 @@ async def _copy_entries(nodes: list[Peer], log: LogStore, lengths: Lengths, appl
             return entries
         raise UnavailableError(f"storage node {reply.node} lacks saved entries")
 
-    digests: set[str] = set()
-    sealer = Sealer(log)
+    sealer, has_pruned_entry = Sealer(log), False
     while not covers_lengths(log.lengths, lengths):
         entries = await _call_any_node(nodes, read_page)
         log.append_entries(entries)
-        digests |= _find_references(entries)
+        references.add_entries(entries)
+        has_pruned_entry = has_pruned_entry or any(map(records.is_pruned_entry, entries))
         await sealer.seal_entries()
-    return digests
+    return has_pruned_entry
 
 
 async def _call_any_node(nodes: list[Peer], call: Callable[[Peer], Awaitable[T]]) -> T:

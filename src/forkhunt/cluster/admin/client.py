@@ -152,6 +152,11 @@ class ClusterClient:
         """Let the builds of a campaign check the evidence that they have missed, and get a verdict again."""
         return self._post(f"/v1/campaigns/{_quote(campaign)}/revive", None, api.CampaignStatus)
 
+    def prune_data(self, older_than_s: float) -> api.PruneResult:
+        """Free the bulk records and builds of old retired builds and finished checks."""
+        body = msgspec.json.encode(api.PruneRequest(older_than_s))
+        return _decode_reply(self._send_hedged("POST", "/v1/prune", body, TRANSFER_TIMING), api.PruneResult)
+
     def submit_scenarios(self, campaign: str, scenarios: Sequence[bytes]) -> api.CampaignStatus:
         """Add scenarios, in canonical encoding, to a campaign."""
         request = api.SubmitRequest(tuple(scenarios))

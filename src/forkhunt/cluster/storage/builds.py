@@ -10,14 +10,17 @@ from typing import Final
 from forkhunt.cluster import records
 from forkhunt.cluster.check_records import CheckFinished
 from forkhunt.cluster.storage.inventory import BuildInventory
-from forkhunt.cluster.streams import Entry
+from forkhunt.cluster.storage.retention import Retention, find_retention
+from forkhunt.cluster.streams import Entry, Position
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import TRANSFER_TIMEOUT_S, Peer, call_hedged
 from forkhunt.model.errors import UnavailableError
 
 # Storage nodes decode only the entries that contain one of these.
-INSPECTED_TAGS: Final = tuple(item.__name__.encode() for item in (records.CampaignStarted, CheckFinished))
+INSPECTED_TAGS: Final = tuple(
+    item.__name__.encode() for item in (records.CampaignStarted, CheckFinished, records.LogPruned)
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -46,8 +49,9 @@ class BuildReplica:
         self._revoke_votes = revoke_votes
         self.blobs = BlobStore(directory)
         self.inventory = BuildInventory(directory, self.blobs)
-        # The builds that a record names and that this node lacks.
-        self._missing: set[str] = set()
+        self.retention = Retention()
+        # The builds that this node lacks, with the positions of the records that name them.
+        self._missing: dict[str, set[Position]] = {}
         # Both peers answered that they have no intact copy of these missing builds.
         self._lost: set[str] = set()
 
@@ -60,17 +64,31 @@ class BuildReplica:
         return bool(self.blobs.damaged)
 
     def add_references(self, entries: Iterable[Entry]) -> None:
-        """Require the builds that `entries` name."""
+        """Require the builds that `entries` name, unless a prune has freed them."""
         for entry in entries:
             if any(tag in entry.data for tag in INSPECTED_TAGS):
                 # A record of a later release is stored too. Its builds arrive through the peers' lists.
                 with suppress(UnavailableError):
-                    digests = find_build_references([entry])
-                    self._missing.update(digest for digest in digests if digest not in self.blobs.digests)
+                    self._add_record(entry)
+
+    def _add_record(self, entry: Entry) -> None:
+        position = entry.stream, entry.index
+        if retention := find_retention(entry):
+            self.retention = max(self.retention, retention, key=lambda item: item.generation)
+        for digest in find_build_references([entry]):
+            if self.retention.requires_build(digest, position) and digest not in self.blobs.digests:
+                self._missing.setdefault(digest, set()).add(position)
+
+    def _forget_freed_builds(self) -> None:
+        for digest, positions in list(self._missing.items()):
+            if not any(self.retention.requires_build(digest, position) for position in positions):
+                del self._missing[digest]
+                self._lost.discard(digest)
 
     async def fetch_missing_builds(self, listed: Collection[str], peers: Sequence[Peer]) -> None:
         """Copy the `listed`, referenced and damaged builds. Raises while a listed or damaged one may come."""
         errors: list[Exception] = []
+        self._forget_freed_builds()
         # A reference that arrives during a download can be newer than the peers' answers.
         referenced, listed = set(self._missing), set(listed)
         for digest in sorted({*listed, *referenced, *self.blobs.damaged}):
@@ -80,7 +98,7 @@ class BuildReplica:
             try:
                 if digest not in self.blobs.digests:
                     await self.blobs.fetch_blob(digest, download)
-                self._missing.discard(digest)
+                self._missing.pop(digest, None)
                 self._lost.discard(digest)
             except RequestError:
                 # Waiting cannot bring it back, and would refuse the upload that can.

@@ -79,6 +79,9 @@ class PullReply(ExchangeReply):
     is_verifying: bool = False
     # As in exclusion.py. Earlier releases ignore revocations, and leave `revoked` out.
     revoked: CrashVector | None = None
+    # The `Retention.generation` of the last complete prune, and whether a later one is due.
+    pruned_generation: int = 0
+    is_pruning: bool = False
     down_nodes: list[int] = []
     # While this is set, the node holds all saved data, for any other node than that one.
     excluded_node: int | None = None

@@ -27,6 +27,7 @@ from forkhunt.cluster.storage.messages import (
     PullRequest,
     merge_crash_vectors,
 )
+from forkhunt.cluster.storage.pruning import Pruner
 from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, intersect_lengths
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import (
@@ -88,6 +89,7 @@ class StorageNode:
         self._announced_vector: CrashVector = (0, 0, 0)
         self._repair = LogRepair(self.log, self._peers, self._pull_page, self._read_entry, self._revoke_votes)
         self._is_verifying = False
+        self.pruner = Pruner(self.log, self._builds)
 
     @property
     def crash_vector(self) -> CrashVector:
@@ -148,6 +150,8 @@ class StorageNode:
             disk_state=self._get_disk_state(),
             is_vector_durable=self.crash_vector == store.crash_vector,
             is_verifying=self._is_verifying,
+            pruned_generation=self.pruner.completed_generation,
+            is_pruning=self.pruner.is_due(),
             revoked=self._exclusion.revoked,
             down_nodes=list(self._exclusion.down_incarnations),
             excluded_node=self._exclusion.get_excluded_node(self._incarnation, self.crash_vector)
@@ -175,6 +179,7 @@ class StorageNode:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._scrub_periodically())
             group.create_task(self._seal_periodically())
+            group.create_task(self._prune_periodically())
             for peer in self._peers:
                 group.create_task(self._repair_periodically(peer))
             while True:
@@ -234,6 +239,8 @@ class StorageNode:
                     raise UnavailableError("a peer has yet to replace a tombstone by this node's entry")
         builds = [digest for reply in replies for digest in reply.builds]
         await self._builds.fetch_missing_builds(builds, [sources[0], self._get_other_peer(sources[0])])
+        if any(reply.builds and self._lags_in_pruning(reply) for reply in replies):
+            self.pruner.completed_generation = 0  # The copied builds can be freed ones.
         return [reply.disk_state for reply in replies]
 
     async def repair_from_peer(self, peer: Peer) -> None:
@@ -242,7 +249,8 @@ class StorageNode:
         other = self._nodes.index(other_peer)
         revoked_incarnation = self._exclusion.revoked[other]
         reply = await self._pull_entries(peer)
-        await self._builds.fetch_missing_builds(reply.builds, [peer, other_peer])
+        if not self._lags_in_pruning(reply):
+            await self._builds.fetch_missing_builds(reply.builds, [peer, other_peer])
         if not reply.is_ready or reply.revoked is None:
             return
         has_builds = all(digest in self.blobs.digests for digest in reply.builds)
@@ -250,6 +258,20 @@ class StorageNode:
             self._exclusion.confirm_exclusion(incarnation, other, revoked_incarnation)
         if other in reply.down_nodes:
             await self._exclude_peer(other_peer, self._exclusion.down_incarnations.get(other, 0))
+
+    async def prune_data(self) -> None:
+        """Free what the latest prune allows."""
+
+        async def pull_from_ready_peer(peer: Peer) -> None:
+            reply = await self._pull_entries(peer)
+            if not (
+                self.is_ready and reply.is_ready and covers_lengths(self.log.store.lengths, reply.lengths)
+            ):
+                raise UnavailableError(f"storage nodes {self.index} and {reply.node} are no majority")
+
+        await self.pruner.prune_data(
+            lambda: call_hedged(self._peers, pull_from_ready_peer, DEFAULT_TIMEOUT_S)
+        )
 
     async def hand_over_data(self) -> None:
         """Before a stop: if one peer is down, let the other take all data, so that this node can return."""
@@ -298,6 +320,10 @@ class StorageNode:
 
     def _is_sufficient(self, reply: PullReply) -> bool:
         return reply.excluded_node not in (None, self.index)
+
+    def _lags_in_pruning(self, reply: PullReply) -> bool:
+        """Such a peer still lists builds that this node has freed, or is about to."""
+        return reply.pruned_generation < self._builds.retention.generation
 
     async def _exclude_peer(self, peer: Peer, incarnation: int) -> bool:
         if peer in self._legacy_peers or not self._exclusion.revoke_incarnation(
@@ -438,6 +464,17 @@ class StorageNode:
             if self.is_ready:
                 with self._postpone_on_failure():
                     await self.log.seal_entries()
+
+    async def _prune_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(SEAL_INTERVAL_S)
+            if self.is_ready and self.pruner.is_due():
+                started_at = time.monotonic()
+                with self._postpone_on_failure():
+                    await self.prune_data()
+                    continue
+                # A pass that keeps failing at its end must not occupy the node.
+                await asyncio.sleep(4 * (time.monotonic() - started_at))
 
     async def _scrub_periodically(self) -> None:
         due_at = time.monotonic() + SCRUB_INTERVAL_S

@@ -5,6 +5,7 @@ loses nothing. A store of an earlier release, which has no segments, is migrated
 """
 
 import asyncio
+import errno
 import logging
 import shutil
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.database import create_quarantine
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
-from forkhunt.cluster.storage.segments import Segment, SegmentContent, write_segment
+from forkhunt.cluster.storage.segments import Segment, SegmentContent, load_segment, write_segment
 from forkhunt.files.atomic_file import create_temporary_file, sync_path
 
 # The database is sealed once it has grown by this many bytes, which is also the size of a full segment.
@@ -38,13 +39,13 @@ class Sealer:
         # The size of what the last pass had to leave in the database.
         self._unsealable_size = 0
 
-    async def seal_entries(self) -> None:
+    async def seal_entries(self, *, is_forced: bool = False) -> None:
         """If the database has grown enough, seal all its intact entries but the last of each stream."""
         store = self.store
-        if store.get_used_size() < self._unsealable_size + SEGMENT_SIZE:
+        if not (is_forced or self._is_due()):
             return
         async with self.lock:
-            if store.get_used_size() < self._unsealable_size + SEGMENT_SIZE:
+            if not (is_forced or self._is_due()):
                 return
             # The last entry stays, so that the database shows a missing segment as a gap.
             for stream, last_index in [(stream, length - 1) for stream, length in store.lengths.items()]:
@@ -56,19 +57,30 @@ class Sealer:
             # What was appended during a long migration is left to the next pass.
             self._unsealable_size = 0 if store.get_used_size() > 8 * SEGMENT_SIZE else store.get_used_size()
             if store.get_used_size() < 2 * SEGMENT_SIZE:
-                await store.shrink_file(4 * SEGMENT_SIZE)
+                await store.shrink_file(0 if is_forced else 4 * SEGMENT_SIZE)
 
     async def verify_segment(self, segment: Segment) -> SegmentContent | None:
         """Return the content of `segment`. A damaged one is unsealed, and its damaged entries are marked."""
         async with self.lock:
             return await self._verify_segment(segment)
 
-    async def replace_segment(self, segment: Segment, contents: Sequence[bytes]) -> None:
-        """Write `segment` with `contents`, durably. The caller holds `lock`."""
+    async def rewrite_segment(self, segment: Segment, contents: Sequence[bytes]) -> None:
+        """Atomically replace the data of the entries of `segment` by `contents`, if it is still sealed."""
+        async with self.lock:
+            if self.store.segments.find_segment(segment.stream, segment.start) == segment:
+                await self._write_segment(segment, contents)
+
+    def _is_due(self) -> bool:
+        return self.store.get_used_size() >= self._unsealable_size + SEGMENT_SIZE
+
+    async def _write_segment(self, segment: Segment, contents: Sequence[bytes]) -> None:
         segments = self.store.segments
         disk.create_directory(segments.directory)
         with create_temporary_file(segments.directory) as path:
             await asyncio.to_thread(write_segment, path, segment, contents)
+            # It can replace the only local copy of its entries.
+            if await asyncio.to_thread(load_segment, path, segment) is None:
+                raise OSError(errno.EIO, "a segment differs from what was written", str(path))
             # This raises if the store was closed meanwhile, because its successor would not know the file.
             self.store.declare_segments()
             segments.add_segment(segment, path)
@@ -94,7 +106,7 @@ class Sealer:
         segments = self.store.segments
         if segments.find_segment(segment.stream, segment.start) != segment:
             return None
-        if (content := await asyncio.to_thread(segments.load_segment, segment)) is None:
+        if (content := await asyncio.to_thread(load_segment, segments.get_path(segment), segment)) is None:
             _logger.warning("segment %s is damaged or missing", segment.get_file_name())
             await self.unseal_segment(segment)
         return content
@@ -109,11 +121,12 @@ class Sealer:
             if not (contents := await self._read_sealable_contents(stream, start, max_end)):
                 return start + 1
             segment = Segment(stream, start, start + len(contents))
-            await self.replace_segment(segment, contents)
-        if await self._verify_segment(segment):
-            for index in range(start, segment.end, STEP_ROW_COUNT):
-                await store.delete_sealed_rows(stream, index, min(segment.end, index + STEP_ROW_COUNT))
-                await asyncio.sleep(0)
+            await self._write_segment(segment, contents)
+        elif not await self._verify_segment(segment):
+            return segment.end
+        for index in range(start, segment.end, STEP_ROW_COUNT):
+            await store.delete_sealed_rows(stream, index, min(segment.end, index + STEP_ROW_COUNT))
+            await asyncio.sleep(0)
         return segment.end
 
     async def _read_sealable_contents(self, stream: int, start: int, max_end: int) -> list[bytes]:

@@ -72,27 +72,27 @@ class SegmentContent:
         self._content = content
         self._count = segment.end - segment.start
 
-    def list_entries(self) -> list[Entry]:
-        """Return all entries."""
-        return list(map(self._get_entry, range(self._count)))
+    def get_entry(self, index: int) -> Entry:
+        """Return the entry at `index` of the stream."""
+        number = index - self.segment.start
+        data = self._content[self._get_end_offset(number - 1) : self._get_end_offset(number)]
+        return Entry(self.segment.stream, index, data)
 
-    def find_entries(self, tags: Iterable[bytes]) -> list[Entry]:
-        """Return at least the entries whose data contains one of `tags`."""
+    def find_entries(self, tags: Iterable[bytes]) -> Iterator[Entry]:
+        """Yield at least the entries whose data contains one of `tags`, unordered."""
         numbers, data_end = set(), self.size - _HASH_SIZE
         for tag in tags:
             offset = self._get_end_offset(-1)
             while (offset := self._content.find(tag, offset, data_end)) >= 0:
-                numbers.add(number := bisect.bisect(range(self._count), offset, key=self._get_end_offset))
+                number = bisect.bisect(range(self._count), offset, key=self._get_end_offset)
                 offset = self._get_end_offset(number)
-        return list(map(self._get_entry, sorted(numbers)))
+                if number not in numbers:
+                    numbers.add(number)
+                    yield self.get_entry(self.segment.start + number)
 
     def _get_end_offset(self, number: int) -> int:
         end: int = _SLOT.unpack_from(self._content, number * _SLOT.size)[0] if number >= 0 else 0
         return self._count * _SLOT.size + end
-
-    def _get_entry(self, number: int) -> Entry:
-        data = self._content[self._get_end_offset(number - 1) : self._get_end_offset(number)]
-        return Entry(self.segment.stream, self.segment.start + number, data)
 
 
 class SegmentStore:
@@ -193,16 +193,17 @@ class SegmentStore:
                 index += 1
             index += 1
 
-    def load_segment(self, segment: Segment) -> SegmentContent | None:
-        """Read `segment` from the disk, and return it unless it is damaged. Thread-safe."""
-        with _suppress_damage(), self.get_path(segment).open("rb") as file:
-            disk.evict_cached_pages(file.fileno())
-            content = file.read()
-            # The scrub must not displace the pages that requests use.
-            disk.evict_cached_pages(file.fileno())
-            if content[-_HASH_SIZE:] == _compute_hash(segment, memoryview(content)[:-_HASH_SIZE]):
-                return SegmentContent(segment, content)
-        return None
+
+def load_segment(path: Path, segment: Segment) -> SegmentContent | None:
+    """Read `segment` from `path` on the disk, and return it unless it is damaged."""
+    with _suppress_damage(), path.open("rb") as file:
+        disk.evict_cached_pages(file.fileno())
+        content = file.read()
+        # The scrub must not displace the pages that requests use.
+        disk.evict_cached_pages(file.fileno())
+        if content[-_HASH_SIZE:] == _compute_hash(segment, memoryview(content)[:-_HASH_SIZE]):
+            return SegmentContent(segment, content)
+    return None
 
 
 def _compute_hash(segment: Segment, body: bytes | memoryview) -> bytes:

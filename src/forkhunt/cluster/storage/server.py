@@ -93,6 +93,7 @@ def _create_routes(node: StorageNode) -> list[Route]:
 
     async def acknowledge_build(call: Call) -> object:
         digest = call.request.match_info["digest"]
+        node.pruner.pin_build(digest)
         is_stored = await node.blobs.verify_blob(digest) is not None
         vote = node.acknowledge_request()
         return vote if is_stored else None

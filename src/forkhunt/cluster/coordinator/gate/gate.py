@@ -188,6 +188,8 @@ def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> I
 
 def _describe_retirement(state: CoordinatorState, campaign: CampaignState) -> Reason:
     """It has no subject: a waiver would give a `clean` that no later evidence could revoke."""
+    if retirement.is_pruned(state, state.builds[campaign.build_set].digest_key):
+        return Reason("retired", "these builds were retired and then pruned, so they get no more tests")
     is_automatic = retirement.get_retirement(state, state.builds[campaign.build_set]).actor == SYSTEM_ACTOR
     cause = "later releases have followed them" if is_automatic else "an admin has retired them"
     message = f"these builds are no longer tested against new evidence, because {cause}"

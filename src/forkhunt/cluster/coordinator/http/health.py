@@ -33,6 +33,7 @@ def get_node_statuses(cluster: Cluster, identity: str) -> list[NodeStatus]:
                 )
                 status.error = "; ".join(reply.problems) or None
                 status.record_count, status.is_verifying = sum(reply.lengths.values()), reply.is_verifying
+                status.is_pruning = reply.is_pruning
                 status.build_count = reply.build_count or len(reply.builds)
             else:
                 content = ConnectionPool(tls, address, "coordinator").send_request(

@@ -18,7 +18,7 @@ from forkhunt.cluster.config import CHECK_READERS, CHECKERS, READERS, WORKERS, C
 from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.gate.later_campaigns import count_evidence, find_later_campaigns
-from forkhunt.cluster.coordinator.http import access, decisions, validation, views
+from forkhunt.cluster.coordinator.http import access, decisions, pruning, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.checks import CheckServer
 from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
@@ -112,6 +112,7 @@ async def serve_coordinator(
             group.create_task(mark.write_periodically())
             group.create_task(coordinator.scheduler.run_passes())
             group.create_task(checkpoint.write_checkpoints(nodes, state))
+            group.create_task(pruning.prune_cache(coordinator.builds, state))
 
 
 async def _require_same_release(call: Call) -> None:
@@ -144,13 +145,13 @@ class Coordinator:
         )
         self.scheduler = Scheduler(self.log, state, coordinators)
         self._recorder = ResultRecorder(self.log, state)
-        self._builds = BuildCache(directory / "builds", nodes)
-        self._recovery = BuildSetRecovery(self.log, state, self._builds, signer)
+        self.builds = BuildCache(directory / "builds", nodes)
+        self._recovery = BuildSetRecovery(self.log, state, self.builds, signer)
         self._token_checker = TokenChecker(self.log, state, signer)
         self._tracker = BuildTracker(len(coordinators))
         self._feeds = FeedServer(self.log, state)
         self._checks = CheckServer(
-            self.log, state, self._builds, self._feeds, self._recorder, self.scheduler.request_pass
+            self.log, state, self.builds, self._feeds, self._recorder, self.scheduler.request_pass
         )
         self._decision_lock = asyncio.Lock()
 
@@ -174,6 +175,7 @@ class Coordinator:
             Route("POST", "/v1/campaigns/{campaign}/retire", ADMINS, self._retire_campaign),
             Route("POST", "/v1/campaigns/{campaign}/revive", ADMINS, self._revive_campaign),
             Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
+            Route("POST", "/v1/prune", ADMINS, partial(pruning.prune_log, self.log, self.state)),
             Route("POST", "/v1/decisions", ADMINS, self._make_decision),
             Route("POST", "/v1/work/poll", WORKERS, self._serve_poll),
             Route("POST", "/v1/work/departures", WORKERS, self._remove_worker),
@@ -183,7 +185,7 @@ class Coordinator:
             Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
             Route("PUT", f"/v1/work/builds/{DIGEST_ROUTE}", WORKERS, self._put_lost_build, MAX_BUILD_SIZE),
             *self._checks.get_routes(),
-            *create_recording_routes(self._builds),
+            *create_recording_routes(self.builds),
         ]
         shedder = QueryShedder(self.log)
 
@@ -292,15 +294,15 @@ class Coordinator:
     async def _get_build(self, call: Call) -> web.FileResponse:
         digest = call.request.match_info["digest"]
         if call.identity.role == "worker":
-            return await self._builds.start_transfer(digest)
+            return await self.builds.start_transfer(digest)
         if call.identity.client is not None:
             await self.log.synchronize()
             views.check_build_access(self.state, digest, call.identity.client)
-        return web.FileResponse(await self._builds.fetch_build(digest))
+        return web.FileResponse(await self.builds.fetch_build(digest))
 
     async def _get_build_status(self, call: Call) -> api.BuildStatus:
         await self.log.synchronize()
-        return api.BuildStatus(await self._builds.is_saved(call.request.match_info["digest"]))
+        return api.BuildStatus(await self.builds.is_saved(call.request.match_info["digest"]))
 
     async def _lease_source(self, call: Call) -> SourceLease | None:
         request = await call.read_body(SourceRequest)
@@ -310,7 +312,7 @@ class Coordinator:
     async def _put_build(self, call: Call) -> dict[str, str]:
         digest = call.request.match_info["digest"]
         await self.log.synchronize()  # Without a majority, refuse now and not after the long timeout.
-        await self._builds.receive_build(digest, call.request.content.iter_any())
+        await self.builds.receive_build(digest, call.request.content.iter_any())
         return {"digest": digest}
 
     async def _put_lost_build(self, call: Call) -> dict[str, str]:
@@ -323,6 +325,7 @@ class Coordinator:
         request_id = call.read_query(_StartQuery).request_id
         validation.validate_spec(spec)
         await self.log.synchronize()
+        pruning.require_unpruned(self.state, spec.build_set)
         campaign_id = self.state.resolve_campaign_id(spec.get_id())
         if campaign_id in self.state.campaigns:
             await self._resume_campaign(self.state.campaigns[campaign_id], request_id, call)
@@ -332,11 +335,11 @@ class Coordinator:
             sequence_number = len(self.state.campaigns) + 1
             builds = spec.build_set.builds
             # At once, because each download first waits for a storage node that may be paused.
-            paths = await asyncio.gather(*(self._builds.fetch_build(item.digest) for item in builds.values()))
+            paths = await asyncio.gather(*(self.builds.fetch_build(item.digest) for item in builds.values()))
             for (name, build), path in zip(builds.items(), paths, strict=True):
                 validation.validate_runtime(name, build, path)
                 await asyncio.to_thread(validation.validate_upgrades, spec, name, path)
-                await self._builds.save_build(build.digest)
+                await self.builds.save_build(build.digest)
             releases = await asyncio.to_thread(
                 validation.read_releases, dict(zip(builds, paths, strict=True))
             )
@@ -356,6 +359,11 @@ class Coordinator:
                     initial_evidence_count=count_evidence(self.state, known) if known else 0,
                 ),
                 call,
+            )
+        if self.state.prune_count:
+            # A storage node can have freed a build that no record of this campaign named yet.
+            await asyncio.gather(
+                *(self.builds.save_build(item.digest) for item in spec.build_set.builds.values())
             )
         return await self._read_status(campaign_id, call)
 
@@ -406,12 +414,14 @@ class Coordinator:
 
     async def _revive_campaign(self, call: Call) -> api.CampaignStatus:
         campaign = await self._read_campaign(call)
+        pruning.require_unpruned(self.state, campaign.spec.build_set)
         await self._save_record(retirement.create_revival(self.state, campaign), call)
         return await self._read_status(campaign.id, call)
 
     async def _submit_scenarios(self, call: Call) -> api.CampaignStatus:
         request = await call.read_body(api.SubmitRequest)
         campaign = await self._read_campaign(call)
+        pruning.require_unpruned(self.state, campaign.spec.build_set)
         await asyncio.to_thread(validation.validate_scenarios, request.scenarios, campaign.spec.build_set)
         for scenario in dict.fromkeys(request.scenarios):
             task_id = api.compute_id("submitted", campaign.id, scenario)
@@ -466,7 +476,9 @@ class Coordinator:
                 await self._checks.record_submission(submission)
             else:
                 await self._recovery.restore_build_set(submission)
+                await self._recovery.restore_pruned_builds(submission)
                 await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
+                await self._recovery.restore_pruned_builds(submission)
         except (InputError, UnavailableError, OSError):
             raise
         except Exception as error:

@@ -3,10 +3,11 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterable, Callable, Sequence
+from collections.abc import AsyncIterable, Callable, Container, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
+from typing import Final
 
 from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
@@ -23,6 +24,8 @@ from forkhunt.cluster.transport.peers import (
     discard_outcome,
 )
 from forkhunt.model.errors import UnavailableError
+
+MIN_EVICTION_AGE_S: Final = 3600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -101,6 +104,16 @@ class BuildCache:
             tuning.BUILD_HEDGE_DELAY_S,
         )
         return await self._store.fetch_blob(digest, download)
+
+    async def evict_builds(self, kept: Container[str]) -> None:
+        """Delete the cached files that are not in `kept`, unless a request may still be saving them."""
+        for digest in self._store.digests:
+            with suppress(OSError):
+                path = None if digest in kept else self._store.get_path(digest)
+                if path and path.stat().st_mtime < time.time() - MIN_EVICTION_AGE_S:
+                    self._verified_paths.pop(digest, None)
+                    self._store.delete_blob(digest)
+            await asyncio.sleep(0)
 
     async def is_saved(self, digest: str) -> bool:
         """Return True once two storage nodes have verified their copies, or False if one lacks it before."""

@@ -19,6 +19,7 @@ import msgspec
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.records import (
+    PRUNED_RECORD,
     BackupRestored,
     Envelope,
     LogRecord,
@@ -261,7 +262,7 @@ class ReplicatedLog:
                 for entry in sorted(received, key=lambda entry: entry.data != TOMBSTONE_DATA)
             }
             known = pending | entries
-            self._apply_entries(known, saved)
+            has_pruned_entry = self._apply_entries(known, saved)
             if not self._unsaved:
                 self._write_error = None
             self._unread_count = sum(saved.values()) - sum(
@@ -270,7 +271,9 @@ class ReplicatedLog:
             # Only an exchange that began after a record was seen proves that its dependency is lost.
             if previous_progress is not None and await self._abandon_orphans(known, target, seen):
                 own_length, previous_progress = self._length, None
-            if covers_lengths(self._get_cursors(), {**target, self.stream: own_length}):
+            if has_pruned_entry:
+                target = None  # Its summary was saved before it was freed, but maybe after the round began.
+            elif covers_lengths(self._get_cursors(), {**target, self.stream: own_length}):
                 return
             cursors = self._get_cursors()
             pending = _keep_pending_entries(known, cursors, saved)
@@ -348,8 +351,9 @@ class ReplicatedLog:
         unsaved = [entries[key] for key in sorted(entries) if key[1] >= saved.get(key[0], 0)]
         return ExchangeRequest(_take_page(unsaved, MAX_WRITE_BACK_SIZE), cursors)
 
-    def _apply_entries(self, entries: dict[Position, Entry], saved: Lengths) -> None:
-        has_progressed = True
+    def _apply_entries(self, entries: dict[Position, Entry], saved: Lengths) -> bool:
+        """Return whether one of the applied entries was freed by a prune."""
+        has_progressed, has_pruned_entry = True, False
         while has_progressed:
             has_progressed = False
             for stream, length in saved.items():
@@ -357,7 +361,10 @@ class ReplicatedLog:
                     envelope = decode_entry(entries[stream, index])
                     if not covers_lengths(self.applied, envelope.dependencies):
                         break
-                    self._apply_record((stream, index), envelope.record)
+                    if envelope.record == PRUNED_RECORD:
+                        has_pruned_entry = True
+                    else:
+                        self._apply_record((stream, index), envelope.record)
                     self._frontier -= {
                         key for key, end in envelope.dependencies.items() if end == self.applied.get(key)
                     }
@@ -367,6 +374,7 @@ class ReplicatedLog:
                     has_progressed = True
                     if stream == self.stream:
                         self._unsaved_size -= len(self._unsaved.popleft().data)
+        return has_pruned_entry
 
 
 def get_saved_lengths(majority: Sequence[ExchangeReply]) -> Lengths:

@@ -1,4 +1,4 @@
-"""Registers a set of builds again when a restore has lost it, so that the results of its tasks count."""
+"""Registers a set of builds again after a restore or a prune, so that the results of its tasks count."""
 
 import time
 from functools import partial
@@ -11,6 +11,7 @@ from forkhunt.cluster.api import BuildSet, CampaignSpec
 from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.signatures import Signer
+from forkhunt.cluster.coordinator.state import retirement
 from forkhunt.cluster.coordinator.state.decision_records import SYSTEM_ACTOR
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.tasks import Assignment, Submission
@@ -48,13 +49,7 @@ class BuildSetRecovery:
         )
         if build_set_id in self._state.builds or not is_assigned:
             return
-        digests = {build.digest for build in build_set.builds.values()}
-        for digest in digests:
-            try:
-                await self._builds.save_build(digest)
-            except RequestError:
-                self.requested_digests |= digests
-                raise RequestError(HTTPStatus.FAILED_DEPENDENCY, f"build {digest} is lost") from None
+        await self._save_builds(build_set)
         spec = _create_spec(build_set)
         campaign = spec.get_id()
         self._log.append_record(
@@ -69,6 +64,31 @@ class BuildSetRecovery:
         )
         self._log.append_record(records.CampaignClosed(campaign, "stopped", 0.0))
         await self._log.save_records()
+        if self._state.prune_count:
+            await self._save_builds(build_set)
+
+    async def restore_pruned_builds(self, submission: Submission) -> None:
+        """If a late result has given pruned builds evidence or triage, save and name them again."""
+        builds = self._state.builds.get(submission.task.build_set)
+        if builds is None or not builds.summary_key or not retirement.needs_files(self._state, builds):
+            return
+        await self._save_builds(builds.build_set)
+        campaign = self._state.campaign_index.list_campaigns(builds.id)[0]
+        # No prune so far covers this copy, so storage nodes keep the builds that it names.
+        self._log.append_record(
+            records.CampaignStarted(campaign.id, builds.id, campaign.spec, SYSTEM_ACTOR, campaign.started_at)
+        )
+        await self._log.save_records()
+        await self._save_builds(builds.build_set)
+
+    async def _save_builds(self, build_set: BuildSet) -> None:
+        digests = {build.digest for build in build_set.builds.values()}
+        for digest in digests:
+            try:
+                await self._builds.save_build(digest)
+            except RequestError:
+                self.requested_digests |= digests
+                raise RequestError(HTTPStatus.FAILED_DEPENDENCY, f"build {digest} is lost") from None
 
 
 def _encode_build_set(build_set_id: str, build_set: BuildSet) -> bytes:

@@ -92,6 +92,7 @@ class CheckResult(Struct, array_like=True, frozen=True, gc=False):
     rank: int
     stream: int
     index: int
+    finished_at: float = 0.0
 
 
 class FailedScenario(Struct, frozen=True):
@@ -156,7 +157,7 @@ def _start_check(checks: CheckTable, record: CheckStarted) -> None:
 def _finish_check(checks: CheckTable, position: Position, record: CheckFinished) -> None:
     status = record.status
     checks.running.pop(status.id, None)
-    result = CheckResult(_VERDICT_ORDER.index(status.verdict), *position)
+    result = CheckResult(_VERDICT_ORDER.index(status.verdict), *position, status.finished_at or 0.0)
     checks.results[status.id] = max(result, checks.results.get(status.id, result), key=structs.astuple)
     for stored in record.items:
         checks.failed_digests.update(build.digest for build in record.build_set.builds.values())

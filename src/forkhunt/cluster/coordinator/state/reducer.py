@@ -15,6 +15,7 @@ from forkhunt.cluster.check_records import CheckRecord
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state import (
     findings,
+    pruning,
     rechecks,
     regression_set,
     report_records,
@@ -77,6 +78,8 @@ def _list_changed_builds(state: CoordinatorState, record: records.LogRecord) -> 
             return state.get_activity().by_digest_key.get(spec.build_set.get_digest_key(), ())
         case records.CampaignResumed() | records.CampaignRetired() | records.CampaignRevived():
             return state.get_equivalent_builds(state.campaigns[record.campaign].build_set)
+        case records.BuildSetPruned():
+            return state.get_equivalent_builds(record.build_set)
         case records.CampaignClosed() | records.CoverageExtended():
             build_set = state.campaigns[record.campaign].build_set
         case records.DecisionMade(decision=decision):
@@ -121,6 +124,10 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             _resume_campaign(state, record)
         case records.CampaignRetired():
             retirement.apply_retirement(state, record)
+        case records.BuildSetPruned():
+            pruning.apply_summary(state, record)
+        case records.LogPruned():
+            state.prune_count += 1
         case records.CampaignRevived():
             retirement.apply_revival(state, record)
             builds = state.builds[state.campaigns[record.campaign].build_set]

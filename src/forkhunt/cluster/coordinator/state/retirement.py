@@ -99,6 +99,7 @@ def update_retirement(state: CoordinatorState, builds: BuildState) -> None:
     is_stopped = "stopped" in last.closes and all(
         item.close_reason and item.revival_sequence_number < last.sequence_number for item in campaigns
     )
+    is_retired |= is_pruned(state, builds.digest_key)
     for item in state.get_equivalent_builds(builds.id):
         item.is_retired, item.is_stopped = is_retired, is_stopped
         state.mark_changed(item)
@@ -106,12 +107,17 @@ def update_retirement(state: CoordinatorState, builds: BuildState) -> None:
             state.hints.unsettled_ids.discard(item.id)
 
 
+def is_pruned(state: CoordinatorState, digest_key: str) -> bool:
+    """Test whether a build set with these digests has lost its bulk records. No revival changes that."""
+    return any(builds.summary_key for builds in state.get_activity().by_digest_key.get(digest_key, ()))
+
+
 def list_retired_builds(state: CoordinatorState) -> list[tuple[BuildState, float]]:
     """Return the retired build sets that have no task left, each with the wall time of its retirement."""
     return [
         (builds, get_retirement(state, builds).retired_at)
         for builds in state.builds.values()
-        if builds.is_retired and _is_idle(state, builds)
+        if builds.is_retired and is_idle(state, builds)
     ]
 
 
@@ -126,17 +132,20 @@ def list_required_digests(state: CoordinatorState) -> set[str]:
     return state.checks.list_required_digests() | {
         build.digest
         for builds in state.builds.values()
-        if not (builds.is_retired and _is_idle(state, builds))
-        or builds.has_evidence()
-        or builds.kept_counts
-        or builds.reports
+        if needs_files(state, builds)
         for build in builds.build_set.builds.values()
     }
 
 
+def needs_files(state: CoordinatorState, builds: BuildState) -> bool:
+    """Test whether a task, or the replay of some evidence, can still need the builds of `builds`."""
+    has_evidence = builds.has_evidence() or bool(builds.kept_counts or builds.reports)
+    return has_evidence or not (builds.is_retired and is_idle(state, builds))
+
+
 def pack_builds(state: CoordinatorState, builds: BuildState) -> None:
     """Compress the bulky fields of `builds`, if it is retired and has no work left."""
-    if builds.packed is not None or not builds.is_retired or not _is_idle(state, builds):
+    if builds.packed is not None or not builds.is_retired or not is_idle(state, builds):
         return
     campaigns = state.campaign_index.list_campaigns(builds.id)
     fields = _PackedBuilds(
@@ -183,7 +192,7 @@ def open_builds(state: CoordinatorState, builds: BuildState) -> Iterator[None]:
         pack_builds(state, builds)
 
 
-def _is_idle(state: CoordinatorState, builds: BuildState) -> bool:
+def is_idle(state: CoordinatorState, builds: BuildState) -> bool:
     """Issued units and triage go on after a retirement, because their evidence concerns other builds."""
     return builds.id not in state.get_activity().busy and all(
         campaign.close_reason for campaign in state.campaign_index.list_campaigns(builds.id)

@@ -233,6 +233,8 @@ class BuildState(Struct):
     is_stopped: bool = False
     # The bulky fields of a retired set and its campaigns, which are then empty (retirement.py).
     packed: bytes | None = None
+    # Set once it is pruned: a digest of the evidence in its summary (pruning.py).
+    summary_key: str | None = None
 
     def has_evidence(self) -> bool:
         """Return whether it has anything, besides kept scenarios, that can affect the verdict of others."""
@@ -328,6 +330,8 @@ class CoordinatorState(Struct, dict=True):
     waivers: dict[str, dict[str, Decision]] = {}
     waiver_keys: dict[str, set[str]] = {}
     restores: dict[str, BackupRestored] = {}
+    # The number of `LogPruned` records.
+    prune_count: int = 0
     # The shortest prefix of the log that holds their records.
     restore_lengths: Lengths = field(default_factory=dict)
     # Tasks and occurrences that were ever added, other than units, audits and rechecks.
