@@ -15,7 +15,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host.processes import raise_open_file_limit
 from history import faults, figures, machine_faults
-from history.checker import check_history
+from history.checker import Violation, check_history
 from history.events import Recorder, get_time, load_history
 from history.load import Load, LoadOptions
 from history.local_run import run_locally
@@ -24,6 +24,8 @@ from history.recording_client import RecordingClient
 from history.releases import load_releases, write_fake_releases, write_real_releases
 from history.replays import export_bundles, replay_bundles
 from history.reruns import rerun_scenarios
+from history.retention_checker import check_retention, count_retention_events, find_retention_gaps
+from history.retention_load import RETENTION_CYCLES, RetentionLoad
 
 MAX_PRINTED_VIOLATIONS = 20
 
@@ -49,17 +51,41 @@ def run_long_form(
     check_directories([directory / "history"])
 
 
+@app.command("retention")
+def run_retention_form(directory: Path, seed: int = 1, fault_count: int = 200, worker_count: int = 3) -> None:
+    """Like `local`, with the fake engine, small segments, closures, retirement, pruning and checks."""
+    weights = faults.RETENTION_WEIGHTS
+    kinds = random.Random(seed).choices(list(weights), list(weights.values()), k=fault_count)
+    directory.mkdir(parents=True)
+    write_fake_releases(directory / "releases", 2)
+    releases, options = load_releases(directory / "releases"), LoadOptions(seed, scenario_limit=200)
+    run_locally(directory, releases, kinds, options, worker_count, 2.5, "", RETENTION_CYCLES, RetentionLoad)
+    events = load_history(directory / "history")
+    result = figures.compute_figures(events) | count_retention_events(events)
+    # The fake engine has no bundles to replay.
+    missed_targets = figures.find_missed_targets(result | {"unreplayed_form_count": 0})
+    _print_result(
+        result, check_history(events) + check_retention(events), find_retention_gaps(events), missed_targets
+    )
+
+
 @app.command("check")
 def check_directories(directories: list[Path], clock_error_s: float = 0.0) -> None:
     """Print the figures of a history. Exits with 1 on a violation, a coverage gap or a missed target."""
     events = load_history(*directories)
     violations = check_history(events, clock_error_s)
     result = figures.compute_figures(events)
+    _print_result(result, violations, figures.find_coverage_gaps(result), figures.find_missed_targets(result))
+
+
+def _print_result(
+    result: dict, violations: list[Violation], gaps: list[str], missed_targets: list[str]
+) -> None:
     problems = {
         "violation_counts": Counter(violation.kind for violation in violations),
         "violations": violations[:MAX_PRINTED_VIOLATIONS],
-        "coverage_gaps": figures.find_coverage_gaps(result),
-        "missed_targets": figures.find_missed_targets(result),
+        "coverage_gaps": gaps,
+        "missed_targets": missed_targets,
     }
     print(json.dumps(result | problems, indent=1))
     raise typer.Exit(int(any(problems.values())))

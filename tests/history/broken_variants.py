@@ -7,7 +7,7 @@ from contextlib import suppress
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http import token_check
 from forkhunt.cluster.coordinator.replication import log, quorum
-from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state import reruns, retirement
 from forkhunt.cluster.storage import log_store, node
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.peers import call_hedged
@@ -81,6 +81,17 @@ def ignore_stops() -> None:
     gate._find_early_close = lambda campaign: ()
 
 
+def prune_evidence() -> None:
+    retirement.needs_files = lambda state, builds: not builds.is_retired
+
+
+def ignore_retirement() -> None:
+    find_reasons = gate.find_blocking_reasons
+    gate.find_blocking_reasons = lambda state, campaign: (
+        reason for reason in find_reasons(state, campaign) if reason.code != "retired"
+    )
+
+
 VARIANTS = {
     function.__name__: function
     for function in (
@@ -93,5 +104,7 @@ VARIANTS = {
         skip_submitted_reruns,
         ignore_reports,
         ignore_stops,
+        prune_evidence,
+        ignore_retirement,
     )
 }

@@ -86,7 +86,7 @@ def check_history(events: Sequence[Event], clock_error_s: float = 0.0) -> list[V
     ]
 
 
-def _report(kind: str, request: Request, message: str) -> Violation:
+def report_violation(kind: str, request: Request, message: str) -> Violation:
     name = " ".join(filter(None, (request.operation, request.campaign, request.subject)))
     return Violation(kind, f"{name} via {request.route}, {request.start:.3f} to {request.end:.3f}: {message}")
 
@@ -112,7 +112,9 @@ class _Checker:
         correct = {event.builds for event in select_events(self._events, CorrectBuilds)}
         for reply in self._replies:
             if reply.builds in correct and _shows_blocked(reply):
-                yield _report("false_divergence", reply, "a finding reproduces on builds with no bug")
+                yield report_violation(
+                    "false_divergence", reply, "a finding reproduces on builds with no bug"
+                )
 
     def check_majorities(self) -> Iterator[Violation]:
         for isolation in select_events(self._events, Isolation):
@@ -121,7 +123,9 @@ class _Checker:
                     reply, isolation, self._margin_s
                 ):
                     kind = "minority_write" if reply.operation in WRITES else "minority_read"
-                    yield _report(kind, reply, "succeeded while at most one storage node was reachable")
+                    yield report_violation(
+                        kind, reply, "succeeded while at most one storage node was reachable"
+                    )
 
     def check_campaign_writes(self) -> Iterator[Violation]:
         known_at = get_earliest_times(
@@ -130,14 +134,18 @@ class _Checker:
         stopped_at = get_earliest_times((reply.campaign, reply.end) for reply in self._select_replies("stop"))
         for request in self._requests:
             if request.outcome == "not_found" and known_at.get(request.campaign, math.inf) < request.start:
-                yield _report("lost_write", request, "the campaign was acknowledged, and is not found")
+                yield report_violation(
+                    "lost_write", request, "the campaign was acknowledged, and is not found"
+                )
         for reply in self._select_replies("campaigns"):
             listed = {item.id: item for item in reply.campaigns}
             for campaign, time in known_at.items():
                 if time < reply.start and campaign not in listed:
-                    yield _report("lost_write", reply, f"{campaign} was acknowledged, and is not listed")
+                    yield report_violation(
+                        "lost_write", reply, f"{campaign} was acknowledged, and is not listed"
+                    )
                 elif stopped_at[campaign] < reply.start and not listed[campaign].is_closed:
-                    yield _report("lost_write", reply, f"{campaign} was stopped, and is open")
+                    yield report_violation("lost_write", reply, f"{campaign} was stopped, and is open")
 
     def check_immutable_content(self) -> Iterator[Violation]:
         """A repeated decision returns the first one, unless the two requests were concurrent."""
@@ -149,7 +157,9 @@ class _Checker:
                 first_replies[request.subject] = request
             elif first and request.outcome != "refused" and first.end < request.start:  # noqa: SIM102
                 if request.content != first.content:
-                    yield _report("lost_write", request, f"expected {first.content}, got {request.content}")
+                    yield report_violation(
+                        "lost_write", request, f"expected {first.content}, got {request.content}"
+                    )
 
     def check_waivers(self) -> Iterator[Violation]:
         """Every later verdict on the same builds shows an acknowledged waiver."""
@@ -161,7 +171,7 @@ class _Checker:
             if reply.verdict and len(reply.waivers) < MAX_LIST_LENGTH:
                 expected = {item.content for item in waivers[reply.builds] if item.end < reply.start}
                 if missing := expected.difference(reply.waivers):
-                    yield _report("lost_write", reply, f"the verdict lacks the waivers {missing}")
+                    yield report_violation("lost_write", reply, f"the verdict lacks the waivers {missing}")
 
     def check_audit(self) -> Iterator[Violation]:
         """Every finding that was ever shown is read back, with both forms and its builds."""
@@ -188,7 +198,7 @@ class _Checker:
         for reply in replies:
             for item in reply.campaigns if first.end < reply.start and reply.end < last.start else ():
                 if _is_settled(item) and unchanged.get(item.id, item) != item:
-                    yield _report(
+                    yield report_violation(
                         "disagreement", reply, f"{item}, but {first.route} has {unchanged[item.id]}"
                     )
 
@@ -197,7 +207,7 @@ class _Checker:
         for request in self._requests:
             is_missing = request.operation == "finding" and request.outcome in ("not_found", "rejected")
             if is_missing and self._shown_at[request.subject] < request.start:
-                yield _report("lost_finding", request, str(request.error))
+                yield report_violation("lost_finding", request, str(request.error))
 
     def check_inspections(self) -> Iterator[Violation]:
         for event in select_events(self._events, Inspection):
@@ -220,7 +230,7 @@ class _Checker:
             if missing := [
                 key for key, time in self._shown_at.items() if time < reply.start and key not in listed
             ]:
-                yield _report("shrinking_list", reply, f"lacks {missing}")
+                yield report_violation("shrinking_list", reply, f"lacks {missing}")
 
     def check_signatures(self) -> Iterator[Violation]:
         signatures: dict[str, str] = {}
@@ -229,12 +239,16 @@ class _Checker:
             roots: dict[str, str] = {}
             for item in findings:
                 if signatures.setdefault(item.id, item.signature) != item.signature:
-                    yield _report("changed_signature", reply, f"{item.id} had {signatures[item.id]!r}")
+                    yield report_violation(
+                        "changed_signature", reply, f"{item.id} had {signatures[item.id]!r}"
+                    )
                 root = item.id
                 for _ in findings:
                     root = targets.get(root) or root
                 if roots.setdefault(item.signature, root) != root:
-                    yield _report("unmerged_signature", reply, f"two findings have {item.signature!r}")
+                    yield report_violation(
+                        "unmerged_signature", reply, f"two findings have {item.signature!r}"
+                    )
 
     def check_blocked_verdicts(self) -> Iterator[Violation]:
         blocked_at = get_earliest_times(
@@ -243,7 +257,9 @@ class _Checker:
         for reply in self._replies:
             if reply.verdict not in (None, "blocked") and blocked_at[reply.builds] < reply.start:
                 kind = "stale_clean" if reply.verdict == "clean" else "blocked_not_final"
-                yield _report(kind, reply, f"the builds were blocked at {blocked_at[reply.builds]:.3f}")
+                yield report_violation(
+                    kind, reply, f"the builds were blocked at {blocked_at[reply.builds]:.3f}"
+                )
 
     def check_clean_against_requests(self) -> Iterator[Violation]:
         submitted_at = get_earliest_times(
@@ -253,13 +269,17 @@ class _Checker:
             ((event.builds, event.signature), event.time) for event in select_events(self._events, Recheck)
         )
         signatures = {item.id: item.signature for reply in self._lists for item in reply.findings}
+        # A closure can take effect as soon as it is sent, and holds for later builds too.
+        closed_at = get_earliest_times(
+            (request.subject, request.start) for request in self._requests if request.operation == "close"
+        )
         for reply in self._clean_replies:
             if submitted_at[reply.builds] < reply.start:
-                yield _report("stale_clean", reply, "a diverging scenario was acknowledged before")
+                yield report_violation("stale_clean", reply, "a diverging scenario was acknowledged before")
             for finding, signature in signatures.items():
-                is_owed = self._shown_at[finding] < reply.start
+                is_owed = self._shown_at[finding] < reply.start and reply.end < closed_at[finding]
                 if is_owed and reply.end < rechecked_at[reply.builds, signature] - self._margin_s:
-                    yield _report("stale_clean", reply, f"{finding} had not been rechecked")
+                    yield report_violation("stale_clean", reply, f"{finding} had not been rechecked")
 
     def check_clean_against_units(self) -> Iterator[Violation]:
         """`clean` is impossible from the start of a unit until all that it found is resolved."""
@@ -282,7 +302,9 @@ class _Checker:
                 if event.time + self._margin_s < reply.start and (
                     reply.end < finished_at[event.unit] - self._margin_s
                 ):
-                    yield _report("stale_clean", reply, f"unit {event.unit} was unfinished or had diverged")
+                    yield report_violation(
+                        "stale_clean", reply, f"unit {event.unit} was unfinished or had diverged"
+                    )
                     break
 
     def _select_waivers(self, code: str) -> list[Request]:
@@ -326,7 +348,9 @@ class _Checker:
             for symptom in symptoms.get(event.unit, ())
         )
         for reply, counts in self._find_unwaived_causes(causes):
-            yield _report("unwaived_report", reply, f"units on these builds gave blocking reports; {counts}")
+            yield report_violation(
+                "unwaived_report", reply, f"units on these builds gave blocking reports; {counts}"
+            )
 
     def check_clean_against_reruns(self) -> Iterator[Violation]:
         """No scenario that was acknowledged before the request, on any builds, diverges or fails on these."""
@@ -347,7 +371,7 @@ class _Checker:
         for reply in self._clean_replies:
             if times[reply.builds] < reply.start:
                 message = f"a diverging scenario was acknowledged at {times[reply.builds]:.3f}"
-                yield _report("known_divergence", reply, message)
+                yield report_violation("known_divergence", reply, message)
         witnesses = {
             scenario
             for event in select_events(self._events, KnownScenarios)
@@ -360,7 +384,9 @@ class _Checker:
             for scenario in item.failing
         )
         for reply, counts in self._find_unwaived_causes(causes):
-            yield _report("known_failure", reply, f"acknowledged scenarios fail on these builds; {counts}")
+            yield report_violation(
+                "known_failure", reply, f"acknowledged scenarios fail on these builds; {counts}"
+            )
 
     def check_clean_against_plans(self) -> Iterator[Violation]:
         """A campaign whose limit exceeds all that ran on its builds ended early, and needs a waiver."""
@@ -375,12 +401,12 @@ class _Checker:
         for reply in self._clean_replies:
             limit, count = limits.get(reply.campaign, 0), executed_counts[reply.builds]
             if count < limit and reply.end < waived_at[reply.campaign]:
-                yield _report("unwaived_stop", reply, f"at most {count} of {limit} scenarios ran")
+                yield report_violation("unwaived_stop", reply, f"at most {count} of {limit} scenarios ran")
         for reply in self._select_replies("campaigns"):
             for item in reply.campaigns:
                 is_early = item.scenario_count < limits.get(item.id, 0)
                 if item.verdict == "clean" and is_early and reply.end < waived_at[item.id]:
-                    yield _report("unwaived_stop", reply, f"{item} has the limit {limits[item.id]}")
+                    yield report_violation("unwaived_stop", reply, f"{item} has the limit {limits[item.id]}")
 
     def check_scenario_counts(self) -> Iterator[Violation]:
         """A unit that ran twice counts once."""
@@ -388,7 +414,9 @@ class _Checker:
         executed_count = sum({event.unit: event.scenario_count for event in finishes}.values())
         for reply in self._select_replies("campaigns"):
             if (count := sum(item.unique_scenario_count for item in reply.campaigns)) > executed_count:
-                yield _report("double_count", reply, f"counts {count} scenarios, but {executed_count} ran")
+                yield report_violation(
+                    "double_count", reply, f"counts {count} scenarios, but {executed_count} ran"
+                )
 
 
 def _is_settled(campaign: ListedCampaign) -> bool:

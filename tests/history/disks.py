@@ -11,6 +11,7 @@ from pathlib import Path
 
 DATABASE_NAME = "log.sqlite"
 BUILDS_NAME = "builds"
+SEGMENTS_NAME = "segments"
 PAGE_SIZE = 4096
 MAX_CORRUPT_PAGES = 4
 

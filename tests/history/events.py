@@ -15,6 +15,8 @@ FAILOVER = "failover"
 COORDINATORS = ("coordinator-0", "coordinator-1", "coordinator-2")
 STORAGE_NODES = ("storage-0", "storage-1", "storage-2")
 WRITES = ("start", "stop", "submit", "submit_foreign", "decide", "waive")
+# Only the second workload (retention_load.py) sends these.
+RETENTION_WRITES = ("retire", "revive", "prune", "close", "start_check")
 
 # These clocks are not the ones that node_main.py makes jump.
 _CLOCK_OFFSET_S = time.clock_gettime(time.CLOCK_REALTIME) - time.clock_gettime(time.CLOCK_MONOTONIC)
@@ -71,7 +73,9 @@ class Request(Event):
     campaign's builds, and one of "submit_foreign" need not. No two submitted scenarios show the same bug.
     """
 
-    operation: Literal["gate", "list", "campaigns", "status", "finding", *WRITES]
+    operation: Literal[
+        "gate", "list", "campaigns", "status", "finding", "check", "check_items", *WRITES, *RETENTION_WRITES
+    ]
     start: float
     end: float
     route: str = FAILOVER
@@ -88,6 +92,8 @@ class Request(Event):
     reasons: tuple[ListedReason, ...] = ()
     waivers: tuple[str, ...] = ()
     scenario_limit: int | None = None
+    # The ids of the closures on which the verdict relies.
+    closures: tuple[str, ...] = ()
 
 
 class UnitStarted(Event):

@@ -48,6 +48,8 @@ WEIGHTS = {
     "random_kills": 1,
     "power_loss": 1,
 }
+# The second workload also has these.
+RETENTION_WEIGHTS = WEIGHTS | {"restart_during_outage": 2}
 # Longer than a lease, so that the paused worker's tasks run elsewhere and it reports them late.
 WORKER_PAUSE_S = 7.0
 
@@ -59,7 +61,7 @@ class FaultInjector:
         self._cluster = cluster
         self._load = load
         self._recorder = recorder
-        self._inspector = Inspector(cluster.config)
+        self._inspector = Inspector(cluster.config, load.freeable_digests)
         self._random = random.Random(seed)
         self._max_duration_s = max_duration_s
 
@@ -243,6 +245,30 @@ class FaultInjector:
         wait_until_repaired(cluster.config, damaged)
         self._recorder.record_event(Repair(damaged, start, get_time()))
         return [damaged, intact, lagging, *COORDINATORS]
+
+    def _inject_restart_during_outage(self) -> Collection[str]:
+        """With one storage node down, kill another, which returns with its own, an old or an empty disk."""
+        cluster = self._cluster
+        absent, restarted, survivor = self._random.sample(STORAGE_NODES, 3)
+        disk = cluster.nodes[restarted].disk
+        self._inspector.read_saved_data()
+        self._pause_node(restarted, disk.save_backup)
+        # Only the two nodes that are about to fail hold this write.
+        with self._partition(self._get_links([survivor]), drops_held_bytes=True):
+            campaign = self._save_write()
+            cluster.kill_nodes([absent])
+        wait_until(
+            lambda: inspect_storage(cluster.config, survivor).excluded_node == STORAGE_NODES.index(absent),
+            f"{absent} is excluded",
+        )
+        cluster.kill_nodes([restarted])
+        self._random.choice([disk.erase_files, disk.restore_backup, lambda: None])()
+        cluster.start_nodes([restarted])
+        self._recorder.record_event(self._inspector.inspect_when_ready(cluster.nodes[restarted]))
+        self._load.client.query_gate(FAILOVER, campaign)
+        self._save_write()
+        cluster.start_nodes([absent])
+        return [absent, restarted, survivor]
 
     def _inject_corrupt_databases(self) -> Collection[str]:
         return self._corrupt_disks(corrupts_database=True, corrupts_builds=False)

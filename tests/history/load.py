@@ -51,7 +51,7 @@ class _StoppedError(Exception):
     pass
 
 
-def _repeat_while_refused(send_request: Callable[..., Request], *arguments: object) -> Request:
+def repeat_while_refused(send_request: Callable[..., Request], *arguments: object) -> Request:
     for _ in range(AUDIT_ATTEMPT_COUNT):
         if (reply := send_request(*arguments)).outcome != "refused":
             break
@@ -60,9 +60,14 @@ def _repeat_while_refused(send_request: Callable[..., Request], *arguments: obje
 
 
 class Load:
+    # In bytes, if the storage nodes are not to use their default.
+    SEGMENT_SIZE: int | None = None
+
     def __init__(self, client: RecordingClient, recorder: Recorder, releases: Releases, options: LoadOptions):
         self.client = client
         self._releases = releases
+        # The builds that a prune may free.
+        self.freeable_digests: set[str] = set()
         self._completed_cycles: set[str] = set()
         self._latent_releases = iter(releases.latent)
         self._recorder = recorder
@@ -79,7 +84,11 @@ class Load:
         self._start_queries()
         for release in (self._releases.correct, self._releases.buggy[0]):
             self._start_campaign(release, SMALL_SCENARIO_LIMIT, uploads_builds=True)
-        for name, run_loop in {
+        for name, run_loop in self._list_loops().items():
+            self._submit(partial(run_loop, random.Random(f"{self._options.seed}-{name}")))
+
+    def _list_loops(self) -> dict[str, Callable[[random.Random], None]]:
+        return {
             "writes": self._send_writes,
             "correct": self._cycle_correct_release,
             "buggy": self._cycle_buggy_releases,
@@ -88,8 +97,7 @@ class Load:
             "hidden": self._cycle_hidden_releases,
             "failing": self._cycle_failing_releases,
             "decisions": self._cycle_decisions,
-        }.items():
-            self._submit(partial(run_loop, random.Random(f"{self._options.seed}-{name}")))
+        }
 
     def _start_queries(self) -> None:
         self._recorder.record_event(CorrectBuilds(self._releases.correct.get_builds_key()))
@@ -120,18 +128,18 @@ class Load:
         self._recorder.record_event(Audit(get_time()))
         # The repeated read shows which campaigns did not change during the others.
         for route in (*COORDINATORS, COORDINATORS[0]):
-            _repeat_while_refused(self.client.list_campaigns, route)
+            repeat_while_refused(self.client.list_campaigns, route)
         findings = self.read_findings(COORDINATORS)
         for decision in self._decisions:
-            _repeat_while_refused(self.client.make_decision, COORDINATORS[0], decision)
+            repeat_while_refused(self.client.make_decision, COORDINATORS[0], decision)
         return findings
 
     def read_findings(self, routes: Iterable[str]) -> list[str]:
         """Read each finding that one of `routes` lists, with its builds, and return the ids."""
-        replies = [_repeat_while_refused(self.client.list_findings, route) for route in routes]
+        replies = [repeat_while_refused(self.client.list_findings, route) for route in routes]
         findings = sorted({item.id for reply in replies for item in reply.findings})
         for finding in findings:
-            _repeat_while_refused(self.client.read_finding, FAILOVER, finding)
+            repeat_while_refused(self.client.read_finding, FAILOVER, finding)
         return findings
 
     def _start_campaign(

@@ -10,7 +10,7 @@ from forkhunt.cluster.config import Endpoint
 from history.disks import compile_fsync_library
 from history.events import COORDINATORS, STORAGE_NODES
 from history.network import Network
-from history.node_main import VARIANT_VARIABLE
+from history.node_main import SEGMENT_SIZE_VARIABLE, VARIANT_VARIABLE
 from history.nodes import Node
 from history.subprocesses import create_in_subprocess
 
@@ -18,7 +18,9 @@ from history.subprocesses import create_in_subprocess
 class LocalCluster:
     """Clients connect directly, so they reach coordinators that are cut off from all other nodes."""
 
-    def __init__(self, directory: Path, worker_count: int, variant: str = ""):
+    def __init__(
+        self, directory: Path, worker_count: int, variant: str = "", segment_size: int | None = None
+    ):
         # A bound socket that does not listen keeps other programs from taking the port of a stopped node.
         self._reservations = {name: socket.socket() for name in (*STORAGE_NODES, *COORDINATORS)}
         for reservation in self._reservations.values():
@@ -42,7 +44,7 @@ class LocalCluster:
             )
             for server in servers:
                 arguments += [option, str(self.network.create_proxy(name, server, addresses[server]))]
-            environment = {VARIANT_VARIABLE: variant}
+            environment = {VARIANT_VARIABLE: variant, SEGMENT_SIZE_VARIABLE: str(segment_size or "")}
             if name in STORAGE_NODES:
                 environment["LD_PRELOAD"] = str(library)
             self.nodes[name] = Node(

@@ -24,14 +24,17 @@ def run_locally(
     max_fault_duration_s: float,
     variant: str = "",
     awaited_cycles: Collection[str] = CYCLES,
+    load_type: type[Load] = Load,
 ) -> None:
     """Write the history to `directory`/history, and the findings of real builds to `directory`/bundles."""
     with ExitStack() as stack:
         recorder = stack.enter_context(closing(Recorder(directory / "history" / "requests.jsonl.gz")))
-        cluster = stack.enter_context(closing(LocalCluster(directory, worker_count, variant)))
+        cluster = stack.enter_context(
+            closing(LocalCluster(directory, worker_count, variant, load_type.SEGMENT_SIZE))
+        )
         cluster.start_nodes(cluster.nodes)
         wait_until_healthy(cluster.config)
-        load = Load(RecordingClient(cluster.config.directory, recorder), recorder, releases, options)
+        load = load_type(RecordingClient(cluster.config.directory, recorder), recorder, releases, options)
         injector = FaultInjector(cluster, load, recorder, options.seed, max_fault_duration_s)
         load.start()
         try:

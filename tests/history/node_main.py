@@ -7,6 +7,7 @@ import sys
 import time
 
 VARIANT_VARIABLE = "HISTORY_VARIANT"
+SEGMENT_SIZE_VARIABLE = "HISTORY_SEGMENT_SIZE"
 CLOCK_SIGNAL = signal.SIGURG
 MAX_WALL_OFFSET_S = 10 * 365 * 86400
 # Long enough to end every lease.
@@ -40,6 +41,10 @@ def run_node() -> None:
         from cluster.fake_engine import accept_fake_scenarios
 
         accept_fake_scenarios()
+    if segment_size := os.environ.get(SEGMENT_SIZE_VARIABLE):
+        from forkhunt.cluster.storage import sealing
+
+        sealing.SEGMENT_SIZE = int(segment_size)
     if variant := os.environ.get(VARIANT_VARIABLE):
         from history.broken_variants import VARIANTS
 

@@ -9,7 +9,9 @@ from typing import Any
 import msgspec
 
 from forkhunt.cluster import api
+from forkhunt.cluster.admin.checks import start_check
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.check_api import CheckSpec, CheckStatus
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.errors import UnavailableError
@@ -27,6 +29,7 @@ from history.events import (
 from history.releases import Release
 
 Fields = dict[str, Any]
+CHECK_BUDGET_S = 0.02
 
 
 class RecordingClient:
@@ -69,12 +72,7 @@ class RecordingClient:
         """Read both forms of `finding`, and verify its builds."""
 
         def send_request(client: ClusterClient) -> Fields:
-            detail = client.get_finding(finding)
-            with TemporaryDirectory() as directory:
-                for build in detail.build_set.builds.values():
-                    client.download_build(build.digest, path := Path(directory, build.digest))
-                    if hashlib.sha256(path.read_bytes()).hexdigest() != build.digest:
-                        raise RequestError(404, f"build {build.digest} has another SHA-256")
+            _verify_builds(client, client.get_finding(finding).build_set)
             return {}
 
         return self._send("finding", route, send_request, subject=finding)
@@ -133,6 +131,56 @@ class RecordingClient:
 
         return self._send("decide", route, send_request, subject=request.id)
 
+    def retire_campaign(self, route: str, campaign: str) -> Request:
+        return self._send(
+            "retire", route, lambda client: _convert(client.retire_campaign(campaign).verdict), campaign
+        )
+
+    def revive_campaign(self, route: str, campaign: str) -> Request:
+        return self._send(
+            "revive", route, lambda client: _convert(client.revive_campaign(campaign).verdict), campaign
+        )
+
+    def prune_data(self, route: str) -> Request:
+        return self._send("prune", route, lambda client: {"content": repr(client.prune_data(0))})
+
+    def close_item(self, route: str, campaign: str, item: str) -> Request:
+        request = api.DecisionRequest(
+            api.compute_id("closure", campaign, item), "close", item, "load", campaign, created_at=0
+        )
+        return self._send(
+            "close",
+            route,
+            lambda client: {"content": client.make_decision(request).id},
+            campaign,
+            subject=item,
+        )
+
+    def start_check(self, route: str, check: str, base: str, release: Release) -> Request:
+        """The check replaces the build of the client "alpha" with that of `release`."""
+        spec, builds = CheckSpec(base, {}, CHECK_BUDGET_S), {"alpha": release.get_builds()["alpha"]}
+        self.builds_by_campaign[check] = release.get_builds_key()
+        return self._send(
+            "start_check",
+            route,
+            lambda client: _convert_check(start_check(client, check, spec, builds)),
+            check,
+        )
+
+    def get_check(self, route: str, check: str) -> Request:
+        return self._send("check", route, lambda client: _convert_check(client.get_check(check)), check)
+
+    def read_check_items(self, route: str, check: str) -> Request:
+        """Read the form of each new cause of `check`, and verify its builds."""
+
+        def send_request(client: ClusterClient) -> Fields:
+            for item in client.get_check(check).items:
+                if item.status == "new":
+                    _verify_builds(client, client.get_check_item(check, item.id).build_set)
+            return {}
+
+        return self._send("check_items", route, send_request, check)
+
     def _send(
         self,
         operation: str,
@@ -156,6 +204,19 @@ class RecordingClient:
         return event
 
 
+def _verify_builds(client: ClusterClient, build_set: api.BuildSet) -> None:
+    with TemporaryDirectory() as directory:
+        for build in build_set.builds.values():
+            client.download_build(build.digest, path := Path(directory, build.digest))
+            if hashlib.sha256(path.read_bytes()).hexdigest() != build.digest:
+                raise RequestError(404, f"build {build.digest} has another SHA-256")
+
+
+def _convert_check(status: CheckStatus) -> Fields:
+    """`content` is the verdict of a finished check."""
+    return {"content": status.verdict if status.finished_at is not None else None}
+
+
 def _convert(verdict: api.Verdict) -> Fields:
     reasons = tuple(ListedReason(reason.code, reason.subject) for reason in verdict.reasons)
     return {
@@ -163,6 +224,7 @@ def _convert(verdict: api.Verdict) -> Fields:
         "blocking_findings": tuple(verdict.findings),
         "reasons": reasons,
         "waivers": tuple(waiver.id for waiver in verdict.waivers),
+        "closures": tuple(closure.id for closure in verdict.closures),
     }
 
 

@@ -82,9 +82,11 @@ class Releases(msgspec.Struct):
     latent: list[Release]
     hidden: list[Release]
     failing: list[Release]
+    # The second workload adds these as it runs.
+    added: list[Release] = []
 
     def list_releases(self) -> list[Release]:
-        return [self.correct, *self.buggy, *self.latent, *self.hidden, *self.failing]
+        return [self.correct, *self.buggy, *self.latent, *self.hidden, *self.failing, *self.added]
 
 
 def load_releases(directory: Path) -> Releases:
@@ -94,11 +96,16 @@ def load_releases(directory: Path) -> Releases:
     return releases
 
 
+def write_fake_release(directory: Path, behavior: fake_engine.Behavior) -> Release:
+    """Its paths are relative to `directory`."""
+    builds = fake_engine.write_builds(directory, behavior)
+    return _create_release(directory, api.CampaignSpec(api.BuildSet("fake", 1, {})), builds)
+
+
 def write_fake_releases(directory: Path, count: int) -> None:
     def write_release(bugs: dict[str, int], has_witness: bool = False, **fields: object) -> Release:
         behavior = fake_engine.Behavior(bugs=bugs, scenario_seconds=0.01, **fields)
-        builds = fake_engine.write_builds(directory, behavior)
-        release = _create_release(directory, api.CampaignSpec(api.BuildSet("fake", 1, {})), builds)
+        release = write_fake_release(directory, behavior)
         if has_witness:
             engine = fake_engine.FakeEngine(behavior)
             release.witness = next(filter(engine._find_bug, (b"%d" % index for index in itertools.count())))
