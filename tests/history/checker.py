@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
+from forkhunt.cluster.check_api import is_check_id
 from history.events import (
     COORDINATORS,
     FAILOVER,
@@ -140,6 +141,8 @@ class _Checker:
         for reply in self._select_replies("campaigns"):
             listed = {item.id: item for item in reply.campaigns}
             for campaign, time in known_at.items():
+                if is_check_id(campaign):
+                    continue
                 if time < reply.start and campaign not in listed:
                     yield report_violation(
                         "lost_write", reply, f"{campaign} was acknowledged, and is not listed"

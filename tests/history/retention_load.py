@@ -75,6 +75,7 @@ class RetentionLoad(Load):
             self._wait_for_verdict(campaign)
             for attempt in itertools.count():
                 self.repeat_until_ok(self.client.retire_campaign, FAILOVER, campaign)
+                self.client.query_gate(generator.choice(COORDINATORS), campaign)
                 self._sleep(generator.uniform(0, 1))
                 if (index, attempt) == (0, 0) or generator.random() < 0.3:
                     if attempt or index:
