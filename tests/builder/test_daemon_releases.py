@@ -91,3 +91,21 @@ def test_releases_keep_their_values_in_a_power_loss_of_all_nodes(tmp_path, proto
     assert result.fired_rules == {0}
     # Only heights with `results` count, and ZooKeeper has those only while a height is its last one.
     assert min(result.compared_counts[name] for name in builds) >= (3 if protocol == "zookeeper" else 5)
+
+
+@pytest.mark.slow
+def test_timer_slack_of_nats_keeps_the_jitter_of_its_reconnects(tmp_path):
+    """With a slack as long as the jitter, the servers of this seed reconnected in lockstep."""
+    campaign, builds = load_campaign(build_clients(tmp_path, protocol="nats", runtime="native").campaign_path)
+    simulator, (old, new) = create_simulator(load_protocol(campaign.protocol), builds), builds
+    scenario = Scenario(
+        version=1,
+        protocol=campaign.protocol,
+        seed=3064312994039427125,
+        heights=2,
+        clients=(new, old, old),
+        stakes=(3,) * 3,
+        genesis=simulator.protocol.genesis_type(variant=11),
+        crash_model="ext4",
+    )
+    assert simulator.run(scenario).ending == "finished"
