@@ -1,0 +1,281 @@
+"""Checks of pull requests beside a release campaign, and mass pre-emption, on the fleet of `cluster_fleet.py`.
+
+Usage: python benchmarks/elastic_fleet.py [--steps checks preemption] [--hours 72] [--checks 182500]
+
+Unlike there, a simulated worker takes `--compile-seconds` for each new set of builds.
+"""
+
+import argparse
+import asyncio
+import hashlib
+import multiprocessing
+import os
+import random
+import signal
+import statistics
+import tempfile
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import accumulate
+from pathlib import Path
+
+import fleet_agents
+import fleet_results
+from cluster_fleet import measure_start, start_servers, write_builds
+from fleet_figures import compute_overlap_s, format_latencies
+from fleet_store import add_store_options
+from msgspec import structs
+
+from forkhunt.cluster import tasks
+from forkhunt.cluster.admin import checks
+from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.launcher import LocalCluster
+from forkhunt.cluster.check_api import CheckSpec, CheckStatus, is_check_id
+from forkhunt.cluster.transport.certificates import issue_certificate
+from forkhunt.model.build import Build
+from forkhunt.model.errors import UnavailableError
+
+STEPS = ("checks", "preemption")
+# The first group survives the pre-emption.
+GROUP_COUNT = 5
+# By identity: its share of the checks.
+TEAM_WEIGHTS = {"team-0": 60, "team-1": 20, "team-2": 10, "team-3": 7, "team-4": 3}
+BUDGET_WEIGHTS = {60: 30, 300: 40, 600: 25, 3600: 5}
+BUG_SHARE = 0.1
+BUGGY_COMMITS = [fleet_results.create_builds(f"buggy commit {index}")[0] for index in range(1000)]
+BUGGY_DIGESTS = {hashlib.sha256(content).hexdigest() for content in BUGGY_COMMITS}
+QUERY_INTERVAL_S = 0.05
+TARGET_BUSY_SHARE = 0.9
+MAX_RECOVERY_S = 300
+
+
+class CompilingAgent(fleet_agents.SimulatedAgent):
+    compile_seconds = 0.0
+
+    def __init__(self, *arguments: object):
+        super().__init__(*arguments)
+        self._compiled_at: dict[str, float] = {}
+        self._pool.prepare_builds = lambda _, builds: self._compile_builds(builds)
+
+    async def _compile_builds(self, builds: dict) -> None:
+        key = builds[fleet_results.CLIENT_NAMES[0]].digest
+        await asyncio.sleep(
+            self._compiled_at.setdefault(key, time.monotonic() + self.compile_seconds) - time.monotonic()
+        )
+
+    async def _fetch_inputs(self, assignment: tasks.Assignment) -> tuple[tasks.Outcome, float]:
+        outcome, seconds = await super()._fetch_inputs(assignment)
+        await self._compile_builds(builds := assignment.build_set.builds)
+        has_bug = builds[fleet_results.CLIENT_NAMES[0]].digest in BUGGY_DIGESTS
+        if has_bug and isinstance(assignment.task, tasks.ExploreTask) and not assignment.known.lengths:
+            candidates = (fleet_results.create_reproduction(10_000),)
+            outcome = structs.replace(outcome, result=structs.replace(outcome.result, candidates=candidates))
+        return outcome, seconds
+
+    async def _run_parts(self, assignment: tasks.Assignment) -> fleet_agents.TaskResult | None:
+        started_at, result = time.monotonic(), await super()._run_parts(assignment)
+        if is_check_id(assignment.task.id):
+            with (self._directory.parents[1] / "check-leases.log").open("a") as file:
+                print(started_at, time.monotonic(), tasks.count_parts(assignment.task), file=file)
+        return result
+
+
+def start_agents(
+    directory: Path, indexes: range, builds: dict[str, Build], arguments: argparse.Namespace, stack: ExitStack
+) -> multiprocessing.Process:
+    originals = {build.digest: build.path for build in builds.values()}
+    process = multiprocessing.Process(
+        target=fleet_agents.run_agents, args=(directory, indexes, originals, arguments)
+    )
+    process.start()
+    stack.callback(process.kill)
+    return process
+
+
+def run_check(
+    client: ClusterClient, spec: CheckSpec, content: bytes, directory: Path
+) -> tuple[CheckStatus, float]:
+    """Return the result, and the seconds from the upload until the client has it."""
+    check_id, started_at = checks.create_check_id(), time.monotonic()
+    status = checks.start_check(client, check_id, spec, write_builds(directory / check_id, [content]))
+    status = checks.wait_for_verdict(lambda: client.get_check(check_id), status, 3600, lambda _: None)
+    return status, time.monotonic() - started_at
+
+
+class GateLoad:
+    """Queries the gate as a release script does, through every coordinator, during the block."""
+
+    def __init__(self, client: ClusterClient, campaign: str):
+        self._latencies: list[float] = []
+        self._refusal_count = 0
+        self._is_stopped = threading.Event()
+        self._thread = threading.Thread(target=self._send_queries, args=(client, campaign))
+
+    def __enter__(self) -> None:
+        self._thread.start()
+
+    def __exit__(self, *_: object) -> None:
+        self._is_stopped.set()
+        self._thread.join()
+        print(f"gate: {format_latencies(self._latencies)}, {self._refusal_count} refused")
+
+    def _send_queries(self, client: ClusterClient, campaign: str) -> None:
+        while not self._is_stopped.wait(QUERY_INTERVAL_S):
+            started_at = time.monotonic()
+            try:
+                client.get_verdict(campaign)
+            except UnavailableError:
+                self._refusal_count += 1
+            self._latencies.append(time.monotonic() - started_at)
+
+
+def measure_checks(local: LocalCluster, campaign: str, arguments: argparse.Namespace) -> None:
+    """Checks arrive at random. Halfway, the busiest team adds `--burst` at once."""
+    directory, generator, futures = local.cluster.directory, random.Random(0), []
+    for team in TEAM_WEIGHTS:
+        issue_certificate(directory / "tls", team, "checker")
+    clients = {team: ClusterClient(local.cluster, team) for team in TEAM_WEIGHTS}
+    started_at = time.monotonic()
+    with ThreadPoolExecutor(arguments.check_count + arguments.burst) as executor:
+        for index in range(arguments.check_count):
+            teams = generator.choices(list(TEAM_WEIGHTS), list(TEAM_WEIGHTS.values()))
+            for team in teams + ["team-0"] * (arguments.burst if index == arguments.check_count // 2 else 0):
+                [budget_s] = generator.choices(list(BUDGET_WEIGHTS), list(BUDGET_WEIGHTS.values()))
+                has_bug = generator.random() < BUG_SHARE
+                content = fleet_results.create_builds(f"{'buggy ' * has_bug}commit {len(futures)}")[0]
+                spec = CheckSpec(campaign, {}, budget_s)
+                futures.append((has_bug, executor.submit(run_check, clients[team], spec, content, directory)))
+            time.sleep(generator.expovariate(arguments.checks_per_day / 86_400))
+    results = [(has_bug, *future.result()) for has_bug, future in futures]
+    verdicts = Counter(
+        f"{'buggy' if has_bug else 'correct'} {status.verdict}" for has_bug, status, _ in results
+    )
+    print(f"{len(results)} checks in {time.monotonic() - started_at:.0f} s: {dict(verdicts)}")
+    excesses = [seconds - status.spec.budget_s for _, status, seconds in results]
+    print(
+        f"time to the verdict minus the budget: p95 {statistics.quantiles(excesses, n=20)[-1]:.0f} s, max {max(excesses):.0f} s"
+    )
+    for budget_s in BUDGET_WEIGHTS:
+        if rows := [
+            (item.budget_cpu_seconds, seconds)
+            for _, item, seconds in results
+            if item.spec.budget_s == budget_s
+        ]:
+            used, times = zip(*rows, strict=True)
+            print(
+                f"budget {budget_s} s: {len(rows)} checks use at most {max(used):.0f} s;",
+                f"verdict after a median of {statistics.median(times):.0f} s, at most {max(times):.0f} s",
+            )
+    leases = [
+        [*map(float, line.split())] for line in (directory / "check-leases.log").read_text().splitlines()
+    ]
+    changes = sorted(item for start, end, count in leases for item in ((start, count), (end, -count)))
+    peak_count, executor_count = (
+        max(accumulate(count for _, count in changes)),
+        arguments.agents * arguments.executors,
+    )
+    print(f"checks hold at most {peak_count:.0f} executors, or {peak_count / executor_count:.1%}")
+    print(
+        f"busy executors meanwhile: {get_busy_share(directory, range(arguments.agents), started_at, arguments):.1%}"
+    )
+
+
+def get_busy_share(
+    directory: Path, indexes: range | set[int], start: float, arguments: argparse.Namespace
+) -> float:
+    end, parts = time.monotonic(), fleet_agents.read_parts(directory)
+    seconds = sum(compute_overlap_s(part, start, end) for part in parts if part.agent in indexes)
+    return seconds / ((end - start) * len(indexes) * arguments.executors)
+
+
+def list_busy_shares(directory: Path, indexes: set[int], start: float, executor_count: int) -> list[float]:
+    """Return the busy share of the agents `indexes` in each whole second since `start`."""
+    counts = [0] * (int(time.monotonic() - start) + 1)
+    for part in fleet_agents.read_parts(directory):
+        if part.agent in indexes and part.end > start:
+            # Counted at the middle of each second.
+            for time_s, change in (part.start, 1), (part.end, -1):
+                counts[min(len(counts) - 1, max(0, round(time_s - start)))] += change
+    return [count / (len(indexes) * executor_count) for count in accumulate(counts[:-1])]
+
+
+def format_recovery(shares: list[float]) -> str:
+    last_low = max((index for index, share in enumerate(shares) if share < TARGET_BUSY_SHARE), default=-1)
+    recovery = "never" if last_low == len(shares) - 1 else f"from {last_low + 1} s on"
+    return f"{TARGET_BUSY_SHARE:.0%} busy {recovery}; every 5 s: {' '.join(f'{share:.0%}' for share in shares[::5])}"
+
+
+def measure_preemption(
+    local: LocalCluster,
+    groups: list[multiprocessing.Process],
+    builds: dict[str, Build],
+    arguments: argparse.Namespace,
+    stack: ExitStack,
+) -> None:
+    """The scheduler starts again with the workers, which have new names and empty caches."""
+    directory, indexes = local.cluster.directory, set(range(0, arguments.agents, GROUP_COUNT))
+    scheduler = next(node for node in local.get_nodes() if node.name == "coordinator-0")
+    for process_id in (*(process.pid for process in groups[1:]), local.get_process_id(scheduler)):
+        os.kill(process_id, signal.SIGKILL)
+    killed_at = time.monotonic()
+    time.sleep(arguments.seconds)
+    print(
+        f"survivors: {format_recovery(list_busy_shares(directory, indexes, killed_at, arguments.executors))}"
+    )
+    returned_at = time.monotonic()
+    local.start_nodes([scheduler])
+    for start in range(arguments.agents + 1, arguments.agents + GROUP_COUNT):
+        start_agents(
+            directory, group := range(start, 2 * arguments.agents, GROUP_COUNT), builds, arguments, stack
+        )
+        indexes.update(group)
+    shares: list[float] = []
+    while (
+        len(shares) < MAX_RECOVERY_S and min(shares[-int(arguments.seconds) :], default=0) < TARGET_BUSY_SHARE
+    ):
+        time.sleep(arguments.seconds)
+        shares = list_busy_shares(directory, indexes, returned_at, arguments.executors)
+    print(f"all, after the return: {format_recovery(shares)}")
+
+
+def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> None:
+    fleet_agents.SimulatedAgent, CompilingAgent.compile_seconds = CompilingAgent, arguments.compile_seconds
+    local = start_servers(directory, arguments, stack)
+    contents = fleet_results.create_builds(fleet_results.BUGGY_RELEASE if arguments.has_bug else "correct")
+    builds, client = write_builds(directory / "builds", contents), ClusterClient(local.cluster, "admin")
+    campaign = client.start_campaign(fleet_results.create_spec(contents), builds).id
+    indexes = (range(start, arguments.agents, GROUP_COUNT) for start in range(GROUP_COUNT))
+    groups = [start_agents(directory, group, builds, arguments, stack) for group in indexes]
+    measure_start(local.cluster, campaign, arguments)
+    if "checks" in arguments.steps:
+        with GateLoad(client, campaign):
+            measure_checks(local, campaign, arguments)
+    for node in local.get_nodes()[3:6]:
+        resident_pages = int(Path(f"/proc/{local.get_process_id(node)}/statm").read_text().split()[1])
+        print(f"{node.name}: {resident_pages * os.sysconf('SC_PAGESIZE') >> 20} MiB")
+    if "preemption" in arguments.steps:
+        with GateLoad(client, campaign):
+            measure_preemption(local, groups, builds, arguments, stack)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
+    parser.add_argument("--check-count", type=int, default=60, help="of those that arrive one by one")
+    parser.add_argument("--checks-per-day", type=float, default=50_000, help="100 times the target")
+    parser.add_argument("--burst", type=int, default=40, help="further checks of one team")
+    parser.add_argument("--compile-seconds", type=float, default=20)
+    parser.add_argument("--transfer-seconds", type=float, default=0, help="add this to each download")
+    parser.add_argument("--seconds", type=float, default=30, help="until the pre-empted workers return")
+    parser.add_argument("--start-timeout-s", type=float, default=180, help="for every agent to get a task")
+    parser.add_argument("--first-port", type=int, help="of the six servers; by default free ones")
+    parser.add_argument("--no-peers", action="store_true", help="no agent serves builds")
+    parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
+    parser.set_defaults(build_mb=0)
+    add_store_options(parser)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as temporary_directory, ExitStack() as stack:
+        run_benchmark(arguments.directory or Path(temporary_directory), arguments, stack)
