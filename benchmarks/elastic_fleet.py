@@ -1,4 +1,4 @@
-"""Checks of pull requests beside a release campaign, and mass pre-emption, on the fleet of `cluster_fleet.py`.
+"""Checks beside a release campaign, and mass pre-emption, on the fleet of `cluster_fleet.py`.
 
 Usage: python benchmarks/elastic_fleet.py [--steps checks preemption] [--hours 72] [--checks 182500]
 
@@ -25,7 +25,7 @@ from pathlib import Path
 import fleet_agents
 import fleet_results
 from cluster_fleet import measure_start, start_servers, write_builds
-from fleet_figures import compute_overlap_s, format_latencies
+from fleet_figures import format_latencies
 from fleet_store import add_store_options
 from msgspec import structs
 
@@ -155,9 +155,8 @@ def measure_checks(local: LocalCluster, campaign: str, arguments: argparse.Names
     )
     print(f"{len(results)} checks in {time.monotonic() - started_at:.0f} s: {dict(verdicts)}")
     excesses = [seconds - status.spec.budget_s for _, status, seconds in results]
-    print(
-        f"time to the verdict minus the budget: p95 {statistics.quantiles(excesses, n=20)[-1]:.0f} s, max {max(excesses):.0f} s"
-    )
+    p95 = statistics.quantiles(excesses, n=20, method="inclusive")[-1]
+    print(f"time to the verdict minus the budget: p95 {p95:.0f} s, max {max(excesses):.0f} s")
     for budget_s in BUDGET_WEIGHTS:
         if rows := [
             (item.budget_cpu_seconds, seconds)
@@ -178,17 +177,8 @@ def measure_checks(local: LocalCluster, campaign: str, arguments: argparse.Names
         arguments.agents * arguments.executors,
     )
     print(f"checks hold at most {peak_count:.0f} executors, or {peak_count / executor_count:.1%}")
-    print(
-        f"busy executors meanwhile: {get_busy_share(directory, range(arguments.agents), started_at, arguments):.1%}"
-    )
-
-
-def get_busy_share(
-    directory: Path, indexes: range | set[int], start: float, arguments: argparse.Namespace
-) -> float:
-    end, parts = time.monotonic(), fleet_agents.read_parts(directory)
-    seconds = sum(compute_overlap_s(part, start, end) for part in parts if part.agent in indexes)
-    return seconds / ((end - start) * len(indexes) * arguments.executors)
+    shares = list_busy_shares(directory, set(range(arguments.agents)), started_at, arguments.executors)
+    print(f"busy executors meanwhile: {statistics.mean(shares):.1%}")
 
 
 def list_busy_shares(directory: Path, indexes: set[int], start: float, executor_count: int) -> list[float]:
@@ -205,7 +195,8 @@ def list_busy_shares(directory: Path, indexes: set[int], start: float, executor_
 def format_recovery(shares: list[float]) -> str:
     last_low = max((index for index, share in enumerate(shares) if share < TARGET_BUSY_SHARE), default=-1)
     recovery = "never" if last_low == len(shares) - 1 else f"from {last_low + 1} s on"
-    return f"{TARGET_BUSY_SHARE:.0%} busy {recovery}; every 5 s: {' '.join(f'{share:.0%}' for share in shares[::5])}"
+    samples = " ".join(f"{share:.0%}" for share in shares[::5])
+    return f"{TARGET_BUSY_SHARE:.0%} busy {recovery}; every 5 s: {samples}"
 
 
 def measure_preemption(
@@ -250,6 +241,8 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     indexes = (range(start, arguments.agents, GROUP_COUNT) for start in range(GROUP_COUNT))
     groups = [start_agents(directory, group, builds, arguments, stack) for group in indexes]
     measure_start(local.cluster, campaign, arguments)
+    if not all(process.is_alive() for process in groups):
+        raise SystemExit("a process of simulated workers has failed")
     if "checks" in arguments.steps:
         with GateLoad(client, campaign):
             measure_checks(local, campaign, arguments)

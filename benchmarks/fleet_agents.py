@@ -113,7 +113,6 @@ class LinkingStore(BlobStore):
             (self._directory / digest).hardlink_to(self._originals[digest])
         else:
             (self._directory / digest).write_bytes(chunk)  # That of an earlier release is one chunk.
-        self.digests.add(digest)
 
     async def verify_blob(self, digest: str) -> Path | None:
         return self._directory / digest if digest in self.digests else None

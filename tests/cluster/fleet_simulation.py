@@ -6,7 +6,7 @@ from itertools import count
 
 from benchmarks.fleet_results import CLIENT_NAMES, create_builds, create_spec, simulate_task
 from benchmarks.memory_cluster import MemoryCluster
-from forkhunt.cluster import tasks
+from forkhunt.cluster import records, tasks
 from forkhunt.cluster.check_api import CheckSpec, is_check_id
 
 # Real units take longer than their nominal time.
@@ -56,7 +56,9 @@ class Simulation:
         return status
 
     def _start_task(self, worker, assignment):
-        task, (outcome, seconds) = assignment.task, simulate_task(assignment, [])
+        task, stored = assignment.task, self.cluster.log.records
+        payloads = [records.get_payload_data(stored[index]) for _, index in tasks.get_inputs(task)]
+        outcome, seconds = simulate_task(assignment, payloads)
         self.workers[worker] += (part_count := tasks.count_parts(task))
         self.check_workers.setdefault(task.build_set, set()).add(worker)
         end = self.cluster.now + SLOWDOWN * seconds

@@ -11,10 +11,14 @@ from fake_engine import Behavior
 from fleet_simulation import Simulation
 from test_commands import write_campaign
 
+from benchmarks.fleet_results import create_builds, create_reproduction, create_spec, create_statistics
 from forkhunt.cli.main import run_command
 from forkhunt.cluster import tasks
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
+from forkhunt.cluster.coordinator.http.progress import add_progress
+from forkhunt.cluster.worker import builds
 from forkhunt.model.errors import InputError
 from forkhunt.model.work import ExploreResult
 
@@ -63,6 +67,53 @@ def test_core_hours_come_from_the_file_or_the_option(cluster, tmp_path, capsys):
     path.write_text(text.replace("scenarios = 40", "scenarios = 40\ncore_hours = 2"))
     with pytest.raises(InputError, match="set only one of"):
         load_spec(path)
+
+
+def list_estimates(simulation, campaign, seconds):
+    """Return each second's estimate, with the time that was really left."""
+    cluster, estimator, samples = simulation.cluster, TimeEstimator(simulation.cluster.state), []
+    while not (status := cluster.get_status(campaign)).is_settled and len(samples) < seconds:
+        if len(samples) % 2 == 0:
+            estimator.add_samples(cluster.now)
+        samples.append((add_progress(cluster.state, status, estimator).remaining_s, cluster.now))
+        simulation.run_seconds(1)
+    return [(estimate, cluster.now - time_s) for estimate, time_s in samples]
+
+
+def test_estimate_includes_rechecks():
+    simulation = Simulation(1, 4, scenario_limit=4)
+    cluster = simulation.cluster
+    [unit] = cluster.poll_tasks("machine-0/0", 4, 1)
+    result = ExploreResult(create_statistics(4), candidates=tuple(map(create_reproduction, range(60))))
+    cluster.submit_outcome("machine-0/0", unit.task, tasks.Explored(result), 1)
+    simulation.run_seconds(400)
+    campaign = cluster.start_campaign(create_spec(create_builds("fix"), duration_s=60))
+    samples = list_estimates(simulation, campaign, 1000)
+    assert samples[0][1] > 250
+    known = [(estimate, actual) for estimate, actual in samples[60:-60] if estimate is not None]
+    assert len(known) > 100
+    assert all(estimate == pytest.approx(actual, rel=0.35) for estimate, actual in known)
+
+
+def test_estimate_follows_a_smaller_fleet():
+    simulation = Simulation(10, 4, core_hours=2.0)
+    simulation.run_seconds(60)
+    simulation.workers = dict(list(simulation.workers.items())[:2])
+    samples = list_estimates(simulation, simulation.base, 1000)
+    assert all(estimate == pytest.approx(actual, rel=0.2) for estimate, actual in samples[120:-120])
+    assert len(samples) > 500
+
+
+def test_worker_deletes_the_builds_that_it_used_least_recently(cluster, monkeypatch):
+    monkeypatch.setattr(builds, "MAX_STORE_SIZE", 0)
+    cluster.start_worker("worker-0")
+    stored_counts = []
+    for name, min_unused_s in ("first", 1e6), ("second", 1e6), ("third", 0.001):
+        monkeypatch.setattr(builds, "MIN_UNUSED_S", min_unused_s)
+        status = cluster.wait_until_settled(cluster.start_campaign(Behavior(name), scenario_limit=4))
+        assert status.verdict.verdict == "clean"
+        stored_counts.append(len(list((cluster.directory / "worker-0/builds").iterdir())))
+    assert stored_counts == [2, 3, 2]
 
 
 def start_worker_process(cluster, *options):

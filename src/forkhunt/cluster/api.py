@@ -217,7 +217,7 @@ class CampaignStatus(Struct):
 
     `is_settled` means that the campaign is closed and that no remaining work can change its verdict.
     `unit_cpu_seconds` counts only its own units. `progress` is the used share of its limit, if it has one,
-    and `remaining_s` estimates when an open campaign reaches that limit. `activity` is for display.
+    and `remaining_s` estimates the rest of its search, rechecks and reruns. `activity` is for display.
     """
 
     id: str

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncIterable, AsyncIterator, Collection
 from contextlib import suppress
 from functools import lru_cache, partial
@@ -28,6 +29,10 @@ PEER_TIMEOUT_S: Final = 4.0
 MIN_PEER_BYTES_PER_SECOND: Final = 2_000_000
 # After this many failures in a row, as behind a firewall, the rest of a build set comes from coordinators.
 MAX_PEER_FAILURES: Final = 3
+# Every check of a pull request brings a build. Above this size, the least recently used ones are deleted.
+MAX_STORE_SIZE: Final = 10 << 30
+# Longer than any task, which can read its builds at any time.
+MIN_UNUSED_S: Final = 2 * 3600.0
 _MAX_CONCURRENT_BUILD_SETS: Final = 64
 
 _logger = logging.getLogger(__name__)
@@ -51,6 +56,9 @@ class WorkerBuilds:
         self._port = port
         # The verified builds, by digest.
         self._paths: dict[str, Path] = {}
+        # By digest. The others count as used when this worker started.
+        self._used_at: dict[str, float] = {}
+        self._started_at = time.monotonic()
         self._waiting_task_count = 0
         # These allow two long polls for sources at once, however many build sets the worker needs.
         self._prefetch_lock = asyncio.Lock()
@@ -78,14 +86,30 @@ class WorkerBuilds:
 
     async def _fetch_paths(self, build_set: BuildSet, poll_lock: asyncio.Lock) -> dict[str, Path]:
         digests = frozenset(build.digest for build in build_set.builds.values())
+        self._used_at.update(dict.fromkeys(digests, time.monotonic()))
         async with self._get_lock(digests):
             paths = self._paths
             if unverified := digests - paths.keys():
+                self._delete_unused_builds()
                 for digest in unverified:
                     if path := await self._store.verify_blob(digest):
                         paths[digest] = _prepare_build(path)
                 await self._download_builds(digests, paths, poll_lock)
         return paths
+
+    def _delete_unused_builds(self) -> None:
+        sizes = {}
+        for digest in self._store.digests:
+            with suppress(OSError):
+                sizes[digest] = path.stat().st_size if (path := self._store.get_path(digest)) else 0
+        excess_size = sum(sizes.values()) - MAX_STORE_SIZE
+        for used_at, digest in sorted((self._used_at.get(key, self._started_at), key) for key in sizes):
+            if excess_size <= 0 or time.monotonic() - used_at < MIN_UNUSED_S:
+                return
+            excess_size -= sizes[digest]
+            self._store.delete_blob(digest)
+            self._paths.pop(digest, None)
+            self._used_at.pop(digest, None)
 
     def clear_verified_builds(self) -> None:
         """Verify each cached build again at its next use."""

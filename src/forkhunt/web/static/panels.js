@@ -19,11 +19,11 @@ const CLOSE_REASONS = {
 let workerCount = null;
 
 function createTimeLeft({ remaining_s: remaining, close_reason: closeReason, elapsed_s: elapsed, spec }) {
-  if (closeReason !== null) return createStatistic("Time left", "none", CLOSE_REASONS[closeReason]);
-  if (remaining === null) return createStatistic("Time left", "unknown", spec.scenario_limit ? "until units have finished" : "it runs until it is stopped");
+  if (closeReason !== null && remaining === null) return createStatistic("Time left", "none", CLOSE_REASONS[closeReason]);
+  if (remaining === null) return createStatistic("Time left", "unknown", spec.scenario_limit || spec.duration_s || spec.core_hours ? "until units have finished" : "it runs until it is stopped");
   // The duration advances only while workers complete work, and triage follows it.
   const end = remaining > SECONDS_PER_YEAR ? "over a year" : `until ${formatDate(Date.now() / 1000 + remaining)}`;
-  const detail = elapsed && workerCount !== 0 ? `${end}, then triage` : "counted once workers search";
+  const detail = (elapsed || !spec.duration_s) && workerCount !== 0 ? `${end}, then triage` : "counted once workers search";
   return createStatistic("Time left", formatDuration(remaining), detail);
 }
 

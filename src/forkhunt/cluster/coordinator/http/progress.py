@@ -6,6 +6,7 @@ from msgspec import structs
 
 from forkhunt.cluster.api import CampaignStatus
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
+from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 
 # By kind of task, in the order of display.
@@ -18,24 +19,17 @@ _ACTIVITIES: Final = {
 }
 
 
-def add_progress(state: CoordinatorState, status: CampaignStatus) -> CampaignStatus:
+def add_progress(state: CoordinatorState, status: CampaignStatus, estimator: TimeEstimator) -> CampaignStatus:
     """Return `status` with its `activity`, `progress` and `remaining_s`."""
-    spec, progress, remaining_s = status.spec, None, None
+    spec, progress = status.spec, None
     if spec.duration_s:
         progress = min(1.0, status.elapsed_s / spec.duration_s)
-        remaining_s = (1 - progress) * spec.duration_s
     elif spec.core_hours:
         progress = min(1.0, status.search_cpu_seconds / (3600 * spec.core_hours))
     elif spec.scenario_limit:
         progress = min(1.0, status.statistics.scenario_count / spec.scenario_limit)
-        if progress and status.elapsed_s:
-            remaining_s = status.elapsed_s * (1 - progress) / progress
-    return structs.replace(
-        status,
-        activity=_describe_activity(state, status),
-        progress=progress,
-        remaining_s=remaining_s if status.close_reason is None else None,
-    )
+    status = structs.replace(status, activity=_describe_activity(state, status), progress=progress)
+    return structs.replace(status, remaining_s=estimator.estimate_remaining_s(status))
 
 
 def _describe_activity(state: CoordinatorState, status: CampaignStatus) -> str:

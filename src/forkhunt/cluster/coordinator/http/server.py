@@ -21,6 +21,7 @@ from forkhunt.cluster.coordinator.gate.later_campaigns import count_evidence, fi
 from forkhunt.cluster.coordinator.http import access, decisions, pruning, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.checks import CheckServer
+from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
 from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
 from forkhunt.cluster.coordinator.http.progress import add_progress
@@ -111,6 +112,7 @@ async def serve_coordinator(
             group.create_task(coordinator.log.serve_waiters(mark.validate_state))
             group.create_task(mark.write_periodically())
             group.create_task(coordinator.scheduler.run_passes())
+            group.create_task(coordinator.estimator.sample_periodically())
             group.create_task(checkpoint.write_checkpoints(nodes, state))
             group.create_task(pruning.prune_cache(coordinator.builds, state))
 
@@ -144,6 +146,7 @@ class Coordinator:
             state.frontier,
         )
         self.scheduler = Scheduler(self.log, state, coordinators)
+        self.estimator = TimeEstimator(state)
         self._recorder = ResultRecorder(self.log, state)
         self.builds = BuildCache(directory / "builds", nodes)
         self._recovery = BuildSetRecovery(self.log, state, self.builds, signer)
@@ -210,7 +213,7 @@ class Coordinator:
         if campaign.close_reason is None:
             # The saved time advances only with new units, and triage can hold those back for minutes.
             status.elapsed_s = self.scheduler.get_elapsed_s(campaign.id)
-        return add_progress(self.state, status)
+        return add_progress(self.state, status, self.estimator)
 
     async def _get_health(self, call: Call) -> api.Health:
         unreachable: list[int] = []
