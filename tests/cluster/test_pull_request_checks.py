@@ -191,6 +191,14 @@ def test_check_of_the_builds_of_a_release_makes_no_clean_stale(cluster, worker):
     assert cluster.admin.get_campaign(release).task_counts == {"analyze": 1}
 
 
+def test_release_that_starts_during_a_check_of_its_builds_replays_what_that_has_seen(cluster, worker):
+    behavior = Behavior("merged at once")
+    start_check(cluster, worker.run_clean_campaign(), behavior)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "new")
+    release = cluster.start_campaign(behavior, scenario_limit=4)
+    assert cluster.admin.get_campaign(release).task_counts == {"rerun": 1}
+
+
 def test_newer_commit_cancels_only_the_check_of_its_own_change(cluster):
     base, checker = cluster.start_campaign(scenario_limit=4), create_checker(cluster, "ci")
     older = start_check(cluster, base, Behavior("1"), change="7")
@@ -241,7 +249,7 @@ def test_checker_can_only_start_read_and_cancel_its_own_checks(cluster, monkeypa
     [
         (["--build", "gamma={path}"], "has no build 'gamma'; expected one of alpha, beta"),
         (["--build", "beta={path}"], "have the same digest"),
-        (["--build", "alpha={path}"], "names 'alpha' twice"),
+        (["--build", "alpha={path}"], "each name once"),
         (["--build", "{path}"], "expected NAME=FILE"),
         (["--build", "beta=missing.wasm"], "does not exist"),
         (["--base", "campaign-0"], "campaign 'campaign-0' does not exist"),

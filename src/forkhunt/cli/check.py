@@ -30,6 +30,7 @@ from forkhunt.cluster.api import MAX_PAGE_LENGTH
 from forkhunt.cluster.check_api import CHECK_EXIT_CODES, MAX_CHANGE_LENGTH, CheckSpec, CheckStatus
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
+from forkhunt.files.replacements import parse_replacements
 from forkhunt.model.campaign import parse_duration
 from forkhunt.model.errors import InputError, UnavailableError
 
@@ -83,7 +84,7 @@ def run_check(
     if len(change or "") > MAX_CHANGE_LENGTH:
         raise InputError(f"--change has more than {MAX_CHANGE_LENGTH} characters")
     spec = CheckSpec(base, {}, parse_duration(budget), fails_fast, change)
-    builds, check_id = checks.load_named_builds(build_arguments), checks.create_check_id()
+    builds, check_id = parse_replacements(build_arguments), checks.create_check_id()
     # A CI system cancels a job with SIGTERM, and a shell starts a background job with SIGINT ignored.
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)

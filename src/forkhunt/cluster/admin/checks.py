@@ -2,7 +2,7 @@
 
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -19,10 +19,8 @@ from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host import disk
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.bundle import BUNDLE_SUFFIX
-from forkhunt.files.loading import load_build
 from forkhunt.model.build import Build
-from forkhunt.model.campaign import CLIENT_NAME
-from forkhunt.model.errors import InputError, UnavailableError
+from forkhunt.model.errors import UnavailableError
 
 POLL_INTERVAL_S: Final = 0.5
 # Without a timeout, a job must still end if the cluster does not return.
@@ -32,19 +30,6 @@ MAX_OUTAGE_S: Final = 600.0
 def create_check_id() -> str:
     """Return a new id. The client chooses it, so that a repeated request starts one check."""
     return f"{CHECK_PREFIX}{secrets.token_hex(8)}"
-
-
-def load_named_builds(arguments: Sequence[str]) -> dict[str, Build]:
-    """Return the builds of `arguments`, each of which is NAME=FILE."""
-    builds = {}
-    for argument in arguments:
-        name, _, path = argument.partition("=")
-        if not path or not CLIENT_NAME.fullmatch(name := name.strip().lower()):
-            raise InputError(f"invalid --build {argument!r}: expected NAME=FILE, as in go=client.wasm")
-        if name in builds:
-            raise InputError(f"--build names {name!r} twice")
-        builds[name] = load_build(Path(path))
-    return builds
 
 
 def start_check(

@@ -4,12 +4,19 @@ import heapq
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from forkhunt.cluster.api import BuildSet, is_report_id
+from forkhunt.cluster.api import BuildSet, compute_id, is_report_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.checks import CheckState, FailedScenario
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import BatchKind, RerunTask
+from forkhunt.cluster.tasks import (
+    MAX_BATCH_LENGTH,
+    AnalyzeTask,
+    BatchKind,
+    MinimizeTask,
+    RerunTask,
+    get_inputs,
+)
 
 
 class Replay(NamedTuple):
@@ -54,19 +61,38 @@ def create_replay_task(task_id: str, build_set_id: str, replays: Sequence[Replay
 
 
 def create_release_tasks(state: CoordinatorState, build_set: BuildSet) -> tuple[RerunTask, ...]:
-    """Return what `build_set` owes to failed checks. Builds that have had a campaign owe nothing new."""
-    if build_set.get_digest_key() in state.get_activity().by_digest_key:
+    """Return what `build_set` owes to checks. Builds that have had a campaign owe nothing new."""
+    if state.get_activity().by_digest_key.get(build_set.get_digest_key()):
         return ()
+    groups: dict[tuple[BatchKind, str], list[Replay]] = {}
+    for replay in _find_check_replays(state, build_set):
+        groups.setdefault((replay.kind, replay.origin.get_id() if replay.origin else ""), []).append(replay)
+    batches = (
+        replays[start : start + MAX_BATCH_LENGTH]
+        for replays in groups.values()
+        for start in range(0, len(replays), MAX_BATCH_LENGTH)
+    )
     build_set_id = build_set.get_id()
     return tuple(
-        create_replay_task(
-            f"rerun-{scenario_id}-{build_set_id}",
-            build_set_id,
-            [_create_replay(item.is_report, item.build_set, item.form, build_set)],
-        )
-        for scenario_id, item in sorted(state.checks.failed_scenarios.items())
-        if item.build_set.protocol == build_set.protocol
+        create_replay_task(f"rerun-{compute_id('checks', batch)}-{build_set_id}", build_set_id, batch)
+        for batch in batches
     )
+
+
+def _find_check_replays(state: CoordinatorState, build_set: BuildSet) -> Iterator[Replay]:
+    for _, item in sorted(state.checks.failed_scenarios.items()):
+        if item.build_set.protocol == build_set.protocol:
+            yield _create_replay(item.is_report, item.build_set, item.form, build_set)
+    # What a running check has seen on these very builds must forbid `clean` too.
+    for check in state.checks.running.values():
+        if check.build_set.get_digest_key() == build_set.get_digest_key():
+            forms = [(bool(stored.symptom), stored.form) for stored in check.items.values()]
+            for task in check.tasks.values():
+                if isinstance(task, AnalyzeTask | MinimizeTask):
+                    forms.append((isinstance(task, MinimizeTask), get_inputs(task)[0]))
+            yield from (
+                _create_replay(is_report, check.build_set, form, build_set) for is_report, form in forms
+            )
 
 
 def _find_item_replays(state: CoordinatorState, build_set: BuildSet) -> Iterator[Replay]:
