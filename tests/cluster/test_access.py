@@ -15,7 +15,7 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.http.server import Coordinator
+from forkhunt.cluster.coordinator.http.work import WorkServer
 from forkhunt.cluster.transport import serving
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
@@ -182,7 +182,7 @@ def test_worker_drops_an_obsolete_assignment_without_a_failure(cluster, worker, 
     cluster.admin.submit_scenarios(campaign, [b"scenario"])
     # Three failures would quarantine the task.
     answers = iter([False] * 4)
-    monkeypatch.setattr(Coordinator, "_is_task_input", lambda *_: next(answers, True))
+    monkeypatch.setattr(WorkServer, "_is_task_input", lambda *_: next(answers, True))
     cluster.start_worker("worker-0")
     assert cluster.wait_until_settled(campaign).verdict.verdict == "clean"
     assert list(answers) == []

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import deque
+from itertools import islice
 from typing import Final
 
 from forkhunt.cluster.api import CampaignStatus
@@ -15,8 +16,8 @@ from forkhunt.cluster.tasks import RecheckTask, RerunTask, get_kind
 SAMPLE_INTERVAL_S: Final = 2.0
 # Ten of the longest units, whose CPU time arrives all at once.
 WINDOW_S: Final = 120.0
-# Over a shorter time, a rate is too uneven to correct the rest of a duration.
-MIN_SLOWDOWN_WINDOW_S: Final = 60.0
+# Over a shorter time, the rate is too uneven.
+MIN_WINDOW_S: Final = 30.0
 # Until one has been measured: the CPU seconds of a recheck and of a scenario's rerun on the bundled clients.
 NOMINAL_SECONDS: Final = {get_kind(RecheckTask): 11.0, get_kind(RerunTask): 0.035}
 
@@ -56,13 +57,19 @@ class TimeEstimator:
             return None
         samples = self._samples.get(campaign.build_set) or [(0.0, 0.0)]
         window_s = samples[-1][0] - samples[0][0]
-        rate = (samples[-1][1] - samples[0][1]) / window_s if window_s else 0.0
-        duration_s = max(0.0, (campaign.spec.duration_s or 0.0) - status.elapsed_s) * (
-            not status.close_reason
+        rate = (samples[-1][1] - samples[0][1]) / window_s if window_s >= MIN_WINDOW_S else 0.0
+        planned_s = _get_planned_seconds(status)
+        if rate > 0:
+            return (
+                max(planned_s if campaign.spec.duration_s else 0.0, search_seconds / rate)
+                + check_seconds / rate
+            )
+        # Until a rate is known, these builds are assumed to get the whole fleet of the latest campaign.
+        peaks = (
+            item.peak_fleet[1] for item in (campaign, *islice(reversed(self._state.campaigns.values()), 16))
         )
-        if duration_s and not check_seconds and (window_s < MIN_SLOWDOWN_WINDOW_S or not rate):
-            return duration_s
-        return max(duration_s, search_seconds / rate) + check_seconds / rate if rate > 0 else None
+        rate = next(filter(None, peaks), 1)
+        return (planned_s or search_seconds / rate) + check_seconds / rate
 
     def _estimate_check_seconds(self, builds: BuildState, status: CampaignStatus) -> float:
         """Return the CPU seconds of the remaining rechecks and reruns."""
@@ -86,3 +93,12 @@ def _estimate_search_seconds(campaign: CampaignState, status: CampaignStatus) ->
     if spec.core_hours:
         return (1 - progress) * 3600 * spec.core_hours
     return campaign.search_cpu_seconds * (1 - progress) / progress if progress else None
+
+
+def _get_planned_seconds(status: CampaignStatus) -> float:
+    """Return the rest of a duration, or of a limit in scenarios at the speed so far, or else 0."""
+    if status.close_reason or status.spec.core_hours or status.progress is None:
+        return 0.0
+    if status.spec.duration_s:
+        return (1 - status.progress) * status.spec.duration_s
+    return status.elapsed_s * (1 - status.progress) / status.progress if status.progress else 0.0

@@ -13,7 +13,6 @@ import msgspec
 from aiohttp import web
 
 from forkhunt.cluster import api, records
-from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.config import CHECK_READERS, CHECKERS, READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.gate import gate
@@ -22,47 +21,32 @@ from forkhunt.cluster.coordinator.http import access, decisions, pruning, valida
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.checks import CheckServer
 from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
-from forkhunt.cluster.coordinator.http.feeds import FeedServer, is_task_feed
+from forkhunt.cluster.coordinator.http.feeds import FeedServer
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
 from forkhunt.cluster.coordinator.http.progress import add_progress
 from forkhunt.cluster.coordinator.http.recordings import create_recording_routes
 from forkhunt.cluster.coordinator.http.shedding import QueryShedder
 from forkhunt.cluster.coordinator.http.token_check import TokenChecker
+from forkhunt.cluster.coordinator.http.work import WorkServer
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.cluster.coordinator.replication.high_water_mark import HighWaterMark
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.coordinator.scheduling.lost_build_sets import BuildSetRecovery
 from forkhunt.cluster.coordinator.scheduling.recovery import recover_findings
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
 from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
-from forkhunt.cluster.coordinator.scheduling.tracker import BuildTracker
 from forkhunt.cluster.coordinator.signatures import Signer
-from forkhunt.cluster.coordinator.state import reruns, retirement
+from forkhunt.cluster.coordinator.state import retirement
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
-from forkhunt.cluster.streams import Lengths
 from forkhunt.cluster.tasks import (
-    MAX_SUBMISSION_SIZE,
-    RELEASE,
-    Departure,
-    FeedPage,
-    FeedRequest,
-    PayloadRequest,
-    PollRequest,
     ScenarioTask,
-    SourceLease,
-    SourceRequest,
-    Submission,
-    compress_items,
-    get_inputs,
 )
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.model.campaign import MAX_BUILD_SIZE
-from forkhunt.model.errors import InputError, UnavailableError
 from forkhunt.model.finding import Report, Reproduction
 
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
@@ -79,10 +63,6 @@ class _FindingQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 class _HealthQuery(msgspec.Struct, forbid_unknown_fields=True):
     probes_storage: bool = False
-
-
-class _Sender(msgspec.Struct):
-    release: str = "an earlier release"
 
 
 class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -117,14 +97,6 @@ async def serve_coordinator(
             group.create_task(pruning.prune_cache(coordinator.builds, state))
 
 
-async def _require_same_release(call: Call) -> None:
-    """Another release can miss what this one finds. Its worker waits, because an upgrade may be under way."""
-    if (release := (await call.read_body(_Sender)).release) != RELEASE:
-        raise UnavailableError(
-            f"the worker runs {release}, and this coordinator forkhunt {RELEASE}; install that release"
-        )
-
-
 class Coordinator:
     """No handler answers from `state` before a majority read that began after its request."""
 
@@ -147,14 +119,20 @@ class Coordinator:
         )
         self.scheduler = Scheduler(self.log, state, coordinators)
         self.estimator = TimeEstimator(state)
-        self._recorder = ResultRecorder(self.log, state)
         self.builds = BuildCache(directory / "builds", nodes)
-        self._recovery = BuildSetRecovery(self.log, state, self.builds, signer)
         self._token_checker = TokenChecker(self.log, state, signer)
-        self._tracker = BuildTracker(len(coordinators))
-        self._feeds = FeedServer(self.log, state)
-        self._checks = CheckServer(
-            self.log, state, self.builds, self._feeds, self._recorder, self.scheduler.request_pass
+        feeds, recorder = FeedServer(self.log, state), ResultRecorder(self.log, state)
+        self._checks = CheckServer(self.log, state, self.builds, feeds, recorder, self.scheduler.request_pass)
+        self._work = WorkServer(
+            self.log,
+            state,
+            self.scheduler,
+            self.builds,
+            feeds,
+            recorder,
+            self._checks,
+            signer,
+            len(coordinators),
         )
         self._decision_lock = asyncio.Lock()
 
@@ -180,13 +158,7 @@ class Coordinator:
             Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
             Route("POST", "/v1/prune", ADMINS, partial(pruning.prune_log, self.log, self.state)),
             Route("POST", "/v1/decisions", ADMINS, self._make_decision),
-            Route("POST", "/v1/work/poll", WORKERS, self._serve_poll),
-            Route("POST", "/v1/work/departures", WORKERS, self._remove_worker),
-            Route("POST", "/v1/work/results", WORKERS, self._record_submission),
-            Route("POST", "/v1/work/payloads", WORKERS, self._read_payloads),
-            Route("POST", "/v1/work/feeds", WORKERS, self._read_feed),
-            Route("POST", "/v1/work/sources", WORKERS, self._lease_source),
-            Route("PUT", f"/v1/work/builds/{DIGEST_ROUTE}", WORKERS, self._put_lost_build, MAX_BUILD_SIZE),
+            *self._work.get_routes(),
             *self._checks.get_routes(),
             *create_recording_routes(self.builds),
         ]
@@ -307,21 +279,11 @@ class Coordinator:
         await self.log.synchronize()
         return api.BuildStatus(await self.builds.is_saved(call.request.match_info["digest"]))
 
-    async def _lease_source(self, call: Call) -> SourceLease | None:
-        request = await call.read_body(SourceRequest)
-        assert call.request.remote is not None
-        return await self._tracker.lease_source(request, call.request.remote, call.identity.name)
-
     async def _put_build(self, call: Call) -> dict[str, str]:
         digest = call.request.match_info["digest"]
         await self.log.synchronize()  # Without a majority, refuse now and not after the long timeout.
         await self.builds.receive_build(digest, call.request.content.iter_any())
         return {"digest": digest}
-
-    async def _put_lost_build(self, call: Call) -> dict[str, str]:
-        if (digest := call.request.match_info["digest"]) not in self._recovery.requested_digests:
-            raise RequestError(403, f"this coordinator has not asked for build {digest}")
-        return await self._put_build(call)
 
     async def _start_campaign(self, call: Call) -> api.CampaignStatus:
         spec = await call.read_body(api.CampaignSpec)
@@ -455,67 +417,3 @@ class Coordinator:
         await self.log.save_records()
         _logger.info("admin request saved", extra={"actor": call.identity.name, "path": call.request.path})
         self.scheduler.request_pass()
-
-    async def _serve_poll(self, call: Call) -> object:
-        await _require_same_release(call)
-        poll = await call.read_body(PollRequest)
-        poll.campaign = poll.campaign and self.state.resolve_campaign_id(poll.campaign)
-        reply = await self.scheduler.serve_poll(poll)
-        for assignment in reply.assignments:
-            self._recovery.sign_assignment(assignment)
-        return reply
-
-    async def _remove_worker(self, call: Call) -> None:
-        self.scheduler.remove_worker((await call.read_body(Departure)).worker)
-
-    async def _record_submission(self, call: Call) -> Lengths:
-        call = call._replace(request=call.request.clone(client_max_size=MAX_SUBMISSION_SIZE))
-        await _require_same_release(call)
-        submission = await call.read_body(Submission)
-        fleet = self.scheduler.fleet
-        fleet.update_cpu_seconds(submission.worker, submission.unreported_cpu_seconds)
-        try:
-            if is_check_id(submission.task.build_set):
-                await self._checks.record_submission(submission)
-            else:
-                await self._recovery.restore_build_set(submission)
-                await self._recovery.restore_pruned_builds(submission)
-                await self._recorder.record_submission(submission, max(0.0, fleet.unreported_cpu_seconds))
-                await self._recovery.restore_pruned_builds(submission)
-        except (InputError, UnavailableError, OSError):
-            raise
-        except Exception as error:
-            # After status 500, the worker would repeat the request for ever. Now it reports a failure.
-            _logger.exception("result not recorded", extra={"task": submission.task.id})
-            raise RequestError(422, f"the coordinator cannot record it: {error!r}") from None
-        self.scheduler.request_pass()
-        return self.state.applied
-
-    async def _read_payloads(self, call: Call) -> bytes:
-        request = await call.read_body(PayloadRequest)
-        await self.log.synchronize()
-        if not self._is_task_input(request):
-            raise RequestError(410, f"no unfinished task {request.task!r} has the input {request.position}")
-        if request.position in self.state.hints.repeated_batches:
-            return msgspec.msgpack.encode(compress_items([]))
-        [payload] = await self.log.read_payloads([request.position])
-        return payload
-
-    def _is_task_input(self, request: PayloadRequest) -> bool:
-        builds = self.state.builds.get(request.build_set)
-        task = reruns.find_task(self.state, builds, request.task) if builds else None
-        if check := self.state.checks.running.get(request.build_set):
-            task = check.tasks.get(request.task)
-        return bool(task and request.position in get_inputs(task))
-
-    async def _read_feed(self, call: Call) -> FeedPage:
-        request = await call.read_body(FeedRequest)
-        if is_check_id(request.build_set):
-            return await self._checks.read_feed(request)
-        if not is_task_feed(self.state, request):
-            await self.log.synchronize()
-            if not is_task_feed(self.state, request):
-                raise RequestError(
-                    410, f"no unfinished task {request.task!r} needs {request.snapshot.feed!r}"
-                )
-        return await self._feeds.read_page(request)
