@@ -1,8 +1,11 @@
-"""An executor's memory stays bounded."""
+"""An executor's memory, and its time without progress, stay bounded."""
 
 import asyncio
 import gc
+import io
+import os
 import weakref
+from types import SimpleNamespace
 
 import fake_engine
 import msgspec
@@ -10,7 +13,7 @@ import pytest
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.worker import executor, pool
-from forkhunt.cluster.worker.jobs import Job
+from forkhunt.cluster.worker.jobs import Job, Progress
 from forkhunt.model.work import AuditSample
 
 
@@ -53,3 +56,26 @@ def test_executor_is_replaced_once_it_is_both_large_and_old(tmp_path, monkeypatc
             return outcome, process.returncode is not None
 
     assert asyncio.run(run_job()) == (tasks.Audited(None), is_replaced)
+
+
+@pytest.mark.parametrize(("progress_count", "expected_type"), [(1, tasks.Audited), (0, tasks.Failed)])
+def test_the_timeout_of_a_job_restarts_at_each_progress(monkeypatch, progress_count, expected_type):
+    """The job takes 1.5 timeouts on the event loop's clock, which the test advances."""
+    task = tasks.AuditTask(id="audit", build_set="builds", sample=(0, 0))
+    frames = [*[Progress(is_compiling=False)] * progress_count, tasks.Audited(None)]
+
+    async def run_job():
+        loop = asyncio.get_running_loop()
+
+        async def read_frame(_stream):
+            time_s = loop.time() + 1.5 * pool.JOB_TIMEOUT_S / (progress_count + 1)
+            monkeypatch.setattr(loop, "time", lambda: time_s)
+            for _ in range(3):
+                await asyncio.sleep(0)
+            return frames.pop(0)
+
+        monkeypatch.setattr(pool, "_read_frame", read_frame)
+        process = SimpleNamespace(stdin=io.BytesIO(), stdout=io.BytesIO(), pid=os.getpid())
+        return await pool._Executor(process).run_job(Job(task, "fake", {}, []), lambda activity: None)
+
+    assert isinstance(asyncio.run(run_job())[0], expected_type)

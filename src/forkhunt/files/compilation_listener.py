@@ -1,4 +1,4 @@
-"""Tells a process's owner when the process compiles, or waits for another that fills the cache."""
+"""Tells a process's owner when the process makes progress, compiles, or waits for another's compilation."""
 
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
@@ -8,6 +8,12 @@ from typing import Final
 # Returns the context that surrounds each compilation. Compilations can nest.
 compilation_listener: Final[ContextVar[Callable[[], AbstractContextManager[object]]]] = ContextVar(
     "compilation_listener", default=nullcontext
+)
+
+
+# Is called before each run of described daemons, whose tasks can take hours.
+progress_listener: Final[ContextVar[Callable[[], None]]] = ContextVar(
+    "progress_listener", default=lambda: None
 )
 
 

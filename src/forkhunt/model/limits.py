@@ -24,6 +24,7 @@ class Limits(Record):
     failure to need more memory, and only with `step_seconds` to need slightly more CPU time: the defaults are
     the simulator's limits. A daemon that `catches_up` does work in proportion to a jump of its wall clock.
     `cache_mib` limits the step cache of each executor.
+    `resident_mib` is the memory that a run reserves for all processes of one node.
     """
 
     memory_mib: Annotated[int, Meta(ge=16, le=1 << 20)] | None = None
@@ -31,6 +32,7 @@ class Limits(Record):
     startup_seconds: StepSeconds = DEFAULT_STEP_SECONDS
     catches_up: bool = False
     cache_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = DEFAULT_CACHE_MIB
+    resident_mib: Annotated[int, Meta(ge=1, le=1 << 20)] = 64
 
     def get_memory_size(self) -> int:
         """Return the limit in bytes."""

@@ -126,6 +126,11 @@ class StepCache:
             self._snapshot_size -= snapshot.size
             snapshot.close()
 
+    @property
+    def estimated_size(self) -> int:
+        """The bytes that the cache holds, by the last measurement of each snapshot."""
+        return self._step_size + self._snapshot_size
+
     def measure_size(self) -> int:
         """Return the bytes that the cache holds now."""
         self._snapshot_size = self._measure_snapshots()

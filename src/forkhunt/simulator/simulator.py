@@ -24,6 +24,7 @@ from forkhunt.runtimes.work_clock import (
     refund_work_on_error,
 )
 from forkhunt.simulator import entries, state
+from forkhunt.simulator.admission import admit_run, estimate_run_memory
 from forkhunt.simulator.checkpoints import Checkpoint
 from forkhunt.simulator.final_query import run_final_queries
 from forkhunt.simulator.final_requests import finish_requests
@@ -145,8 +146,10 @@ class Simulator:
                 reason = run_final_queries(run, reason, advance) if stop_reason is None else stop_reason
             return _observe_run(run, reason, observers)
 
+        size = estimate_run_memory(self.runtimes, scenario, shadows)
         # A trace needs the log of each step.
-        return self._run_with_cache(run_scenario, scenario, work_limit, None if on_step else get_step_cache())
+        with admit_run(size, scenario, None if on_step else get_step_cache()) as cache:
+            return self._run_with_cache(run_scenario, scenario, work_limit, cache)
 
     def _run_with_cache(
         self,

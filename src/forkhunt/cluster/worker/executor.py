@@ -34,7 +34,7 @@ from forkhunt.cluster.worker.jobs import (
 )
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory
-from forkhunt.files.compilation_listener import compilation_listener, mark_compilation
+from forkhunt.files.compilation_listener import compilation_listener, mark_compilation, progress_listener
 from forkhunt.files.host import HostError
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import Build
@@ -248,7 +248,7 @@ class MemoryReleaser:
 
 
 class _ProgressReporter:
-    """Tells the agent whether the running job compiles."""
+    """Tells the agent that the running job makes progress, and whether it compiles."""
 
     def __init__(self, replies: BinaryIO):
         self._replies = replies
@@ -280,6 +280,7 @@ def serve_jobs(factory_path: str) -> None:
     configure_collector()
     runner, releaser, reporter = JobRunner(factory_path), MemoryReleaser(), _ProgressReporter(replies)
     compilation_listener.set(reporter.report_compilation)
+    progress_listener.set(reporter.send_progress)
     decoder = msgspec.msgpack.Decoder(Job | Preparation, dec_hook=lambda _, path: Path(path))
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))

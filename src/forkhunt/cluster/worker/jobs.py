@@ -52,7 +52,7 @@ def _get_cpu_seconds() -> float:
 
 
 class Progress(msgspec.Struct, tag=True):
-    """An executor sends it before its outcome: when it starts a job, and around each compilation."""
+    """An executor sends it when it starts a job or a run of daemons, and around each compilation."""
 
     is_compiling: bool
     # Of the executor and its reaped children, since its start.

@@ -19,6 +19,7 @@ from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Preparat
 from forkhunt.cluster.worker.usage import Activity, UsageMeter
 from forkhunt.model.build import Build
 
+# Since the executor's last `Progress`. A task's own budget limits the number of its runs.
 JOB_TIMEOUT_S: Final = 3600.0
 # An executor keeps data for each build that it loaded, and a plug-in can leak. Above this, it is replaced.
 MAX_EXECUTOR_MEMORY: Final = 1536 << 20
@@ -88,9 +89,10 @@ class _Executor:
         outcome: Outcome
         self.setup_seconds = 0.0
         try:
-            async with asyncio.timeout(JOB_TIMEOUT_S):
+            async with asyncio.timeout(JOB_TIMEOUT_S) as timeout:
                 stdin.write(encode_frame(job))
                 while isinstance(frame := await _read_frame(stdout), Progress):
+                    timeout.reschedule(asyncio.get_running_loop().time() + JOB_TIMEOUT_S)
                     if self._progress.is_compiling:
                         self.setup_seconds += frame.cpu_seconds - self._progress.cpu_seconds
                     self._progress = frame
