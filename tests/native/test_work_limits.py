@@ -9,11 +9,13 @@ from program_builds import PROGRAMS
 
 from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.run_costs import compute_overrun_limit
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Crash, Match, Pause, Skew
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.simulator.simulator import create_simulator
 
 OPTIONS = SearchOptions(node_counts=(3,), node_count_weights=(1,), heights=2)
 # Each call is 5 units of work.
@@ -89,3 +91,24 @@ def test_a_unit_has_several_costly_runs_whether_or_not_it_measures_one(tmp_path)
     first, second = engine.explore(request), engine.explore(request)
     assert first == second
     assert first.statistics.scenario_count > 1
+
+
+@pytest.mark.parametrize(("startup_work", "cluster_count"), [(LIMIT, 2), (10**9, 6)])
+def test_scenarios_share_their_cluster_if_its_start_up_is_costly(
+    tmp_path, monkeypatch, startup_work, cluster_count
+):
+    monkeypatch.setattr(tuning, "COSTLY_STARTUP_WORK", startup_work)
+    generator = create_unit(run_daemon(tmp_path, f"start_slowly {CALL_COUNT}")).create_generator(
+        "large", OPTIONS
+    )
+    scenarios = [generator.generate_scenario(3) for _ in range(6)]
+    assert len({(item.seed, item.clients, item.stakes, item.genesis) for item in scenarios}) == cluster_count
+    assert len({item.rules for item in scenarios}) == 6
+
+
+def test_a_slow_start_up_is_measured_once_for_all_executors(tmp_path, monkeypatch):
+    run = run_daemon(tmp_path, f"start_slowly {CALL_COUNT}", "limits.startup_seconds = 10")
+    limit = compute_overrun_limit(run.simulator, OPTIONS, has_report=False)
+    other = create_simulator(run.simulator.protocol, run.simulator.builds)
+    monkeypatch.setattr(other, "run", None)
+    assert compute_overrun_limit(other, OPTIONS, has_report=False) == limit > LIMIT

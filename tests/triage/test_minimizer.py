@@ -212,7 +212,8 @@ class PredicateGoal(Goal):
     [
         (tuning.MIN_MINIMIZATION_WORK // 100, tuning.MIN_MINIMIZATION_WORK),
         (WORK_PER_SECOND, tuning.MIN_MINIMIZATION_RUN_COUNT * WORK_PER_SECOND),
-        (tuning.MAX_MINIMIZATION_WORK // 5, tuning.MAX_MINIMIZATION_WORK),
+        (tuning.MAX_MINIMIZATION_WORK // 15, tuning.MAX_MINIMIZATION_WORK),
+        (tuning.MAX_MINIMIZATION_WORK, tuning.MIN_COSTLY_RUN_COUNT * tuning.MAX_MINIMIZATION_WORK),
     ],
 )
 def test_work_budget_ends_a_minimization(

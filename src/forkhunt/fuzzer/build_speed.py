@@ -2,17 +2,16 @@
 
 from typing import Final
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.scenario_factory import create_scenario
-from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
+from forkhunt.runtimes.work_clock import WorkBudget
 
 # About five times what an event takes with fast builds.
 _SLOW_EVENT_WORK: Final = 15
 # About 1% of a slow unit, and enough that the starts of the nodes do not dominate.
 _SAMPLE_WORK: Final = 150_000
-# With a costlier start-up in each run, the samples would take as long as the unit.
-_MAX_STARTUP_WORK: Final = 2 * WORK_PER_SECOND
 
 
 def measure_builds(counter: RunCounter) -> None:
@@ -21,7 +20,8 @@ def measure_builds(counter: RunCounter) -> None:
     if unit_work <= _SLOW_EVENT_WORK * (counter.counts["event_count"] + counter.counts["small_event_count"]):
         return
     run_count = counter.counts["scenario_count"] + counter.counts["small_scenario_count"]
-    if counter.compute_startup_cost() > _MAX_STARTUP_WORK * run_count:
+    # The samples would take as long as the unit.
+    if counter.compute_startup_cost() > tuning.COSTLY_STARTUP_WORK * run_count:
         return
     for name in simulator.client_names:
         scenario = create_scenario(simulator.protocol, (name,) * MIN_NODES)

@@ -14,7 +14,7 @@ from forkhunt.fuzzer.request_generator import RequestGenerator
 from forkhunt.model.description import Description
 from forkhunt.model.groups import shuffle_nodes
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import MAX_HEIGHTS, Crash, Match, Scenario, add_rules
+from forkhunt.model.scenario import Crash, Match, Scenario, add_rules
 from forkhunt.model.upgrades import Upgrade, restrict_upgrades
 from forkhunt.model.work import SearchOptions
 
@@ -35,6 +35,9 @@ class Generator:
     ) -> None:
         self.random, self.protocol, self.names, self.options = random, protocol, names, options
         self._releases = releases
+        # This many consecutive scenarios of one size share their nodes, and so the start-up of those.
+        self.cluster_use_count = 1
+        self._shared_headers: dict[int, list[Scenario]] = {}
         self.requests = RequestGenerator(random, descriptions)
         has_tables = bool(descriptions) and all(description.membership for description in descriptions)
         self.has_membership = has_tables and protocol.has_member_changes
@@ -54,7 +57,7 @@ class Generator:
         random, protocol, heights = self.random, self.protocol, self.options.heights
         # Unlike a deep scenario, such a long run has all the faults and forgeries of a short one.
         if node_count <= min(self.options.node_counts) and random.random() < tuning.RARE_PROBABILITY:
-            heights = min(heights << random.randint(1, 5), MAX_HEIGHTS)
+            heights = min(heights << random.randint(1, 5), max(heights, protocol.max_long_heights))
         scenario = create_cluster(random, protocol, node_count, heights)
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         if has_byzantine:
@@ -112,14 +115,19 @@ class Generator:
         rules = self.create_fault_generator(scenario).generate_interruption()
         return add_rules(scenario, rules)
 
+    def _take_header(self, node_count: int) -> Scenario:
+        random, headers = self.random, self._shared_headers.setdefault(node_count, [])
+        if not headers:
+            # A voting bug forks only if its client has most of the stake, and other bugs need an even mix.
+            suspect = random.choice(self.names) if random.random() < tuning.EVEN_PROBABILITY else None
+            has_byzantine = random.random() < tuning.USUAL_PROBABILITY
+            header = self.generate_header(node_count, has_byzantine=has_byzantine, suspect=suspect)
+            headers += [header] * self.cluster_use_count
+        return headers.pop()
+
     def generate_scenario(self, node_count: int) -> Scenario:
         """Return a new scenario."""
-        random, protocol = self.random, self.protocol
-        # A voting bug forks only if its client has most of the stake, and other bugs need an even mix.
-        suspect = random.choice(self.names) if random.random() < tuning.EVEN_PROBABILITY else None
-        scenario = self.generate_header(
-            node_count, has_byzantine=random.random() < tuning.USUAL_PROBABILITY, suspect=suspect
-        )
+        random, protocol, scenario = self.random, self.protocol, self._take_header(node_count)
         # A long run always has transactions, since empty blocks hardly change the state.
         if random.random() < tuning.USUAL_PROBABILITY or scenario.heights > self.options.heights:
             scenario = protocol.generate_transactions(random, scenario)

@@ -132,7 +132,9 @@ class NeighborGenerator:
         variant = remove_added_upgrades(random.choice(mutations)(parent), parent)
         if random.random() < _SKEW_PROBABILITY:
             variant = _skew_clocks(variant, int(2 ** random.uniform(0, _MAX_SKEW_EXPONENT)))
-        return structs.replace(variant, seed=generate_seed(random))
+        return self._simulator.protocol.adapt_scenario(
+            random, structs.replace(variant, seed=generate_seed(random))
+        )
 
     def _mutate_scenario(self, scenario: Scenario) -> Scenario:
         simulator = self._simulator

@@ -1,14 +1,23 @@
 """Work limits from a measured run, for daemons whose one run costs more than the fixed limits allow."""
 
+from functools import partial
 from itertools import cycle, islice
+from pathlib import Path
 from random import Random
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
+from forkhunt.files.cache import get_cache_directory
 from forkhunt.fuzzer import tuning
+from forkhunt.model.identity import hash_keys
+from forkhunt.model.limits import DEFAULT_STEP_SECONDS
 from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.work import SearchOptions
+from forkhunt.runtimes.analysis_cache import load_value
+from forkhunt.runtimes.descriptions import get_description
+from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.work_clock import exclude_work, read_startup_work, read_work
 from forkhunt.simulator.simulator import Simulator
 
@@ -25,6 +34,18 @@ class _RunCost(NamedTuple):
 _COSTS: WeakKeyDictionary[Simulator, dict[tuple[int, int], _RunCost]] = WeakKeyDictionary()
 
 
+def _measure_scenario(simulator: Simulator, scenario: Scenario) -> _RunCost:
+    with exclude_work():
+        work, startup_work = read_work(), read_startup_work()
+        simulator.run(scenario)
+        return _RunCost(len(scenario.clients), read_work() - work, read_startup_work() - startup_work)
+
+
+def _declares_slow_startup(simulator: Simulator) -> bool:
+    descriptions = filter(None, map(get_description, simulator.runtimes.values()))
+    return any(description.limits.startup_seconds > DEFAULT_STEP_SECONDS for description in descriptions)
+
+
 def _measure_run(simulator: Simulator, options: SearchOptions) -> _RunCost:
     """Return the cost of the smallest cluster of `options`, with every build and without faults."""
     protocol, names = simulator.protocol, simulator.client_names
@@ -34,10 +55,17 @@ def _measure_run(simulator: Simulator, options: SearchOptions) -> _RunCost:
     costs, key = _COSTS.setdefault(simulator, {}), (node_count, options.heights)
     if key not in costs:
         scenario = create_scenario(protocol, tuple(islice(cycle(names), node_count)), heights=options.heights)
-        with exclude_work():
-            work, startup_work = read_work(), read_startup_work()
-            simulator.run(protocol.generate_transactions(Random(0), scenario))
-            costs[key] = _RunCost(node_count, read_work() - work, read_startup_work() - startup_work)
+        scenario = protocol.generate_transactions(Random(0), scenario)
+        measure = partial(_measure_scenario, simulator, scenario)
+        if simulator.digests and _declares_slow_startup(simulator):
+            # Such a run takes a minute, so only one executor of a machine makes it.
+            inputs = encode_scenario(scenario).hex(), protocol.encode_genesis(scenario).hex()
+            name = hash_keys(
+                sorted(simulator.digests.items()), inputs, compute_source_digest(Path(__file__).parent)
+            )
+            costs[key] = load_value(get_cache_directory("blocks") / f"{name}.cost", _RunCost, measure)
+        else:
+            costs[key] = measure()
     return costs[key]
 
 
@@ -51,8 +79,16 @@ def compute_run_limit(simulator: Simulator, options: SearchOptions, scenario: Sc
     )
 
 
-def compute_overrun_limit(simulator: Simulator, options: SearchOptions) -> int:
-    """Return the work by which a unit may exceed its budget, so that it gets beyond its first stage."""
-    return max(
-        tuning.MAX_OVERRUN_WORK, tuning.MIN_OVERRUN_RUN_COUNT * _measure_run(simulator.origin, options).work
-    )
+def has_costly_startup(simulator: Simulator, options: SearchOptions) -> bool:
+    """Test whether the scenarios of a unit should share the start-up of their nodes."""
+    return _measure_run(simulator.origin, options).startup_work >= tuning.COSTLY_STARTUP_WORK
+
+
+def compute_overrun_limit(simulator: Simulator, options: SearchOptions, *, has_report: bool) -> int:
+    """Return the work by which a unit may exceed its budget, so that it gets beyond its first stage.
+
+    Only the runs of one unit share a start-up. A unit that `has_report` must not hold that back for long.
+    """
+    is_long = not has_report and has_costly_startup(simulator, options)
+    run_count = tuning.SHARED_STARTUP_RUN_COUNT if is_long else tuning.MIN_OVERRUN_RUN_COUNT
+    return max(tuning.MAX_OVERRUN_WORK, run_count * _measure_run(simulator.origin, options).work)

@@ -67,6 +67,10 @@ class RunCounter:
             self._count_run(scenario, result, is_unique=is_unique)
         return list(self._add_hits(scenario, result))
 
+    def has_blocking_report(self) -> bool:
+        """A subclass knows whether the runs so far gave one."""
+        return False
+
     def add_script(self, scenario: Scenario, result: RunResult) -> None:
         """A subclass stores the `scenario` of a new script whose `result` has a problem."""
 

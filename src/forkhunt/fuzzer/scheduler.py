@@ -80,5 +80,8 @@ class StageScheduler:
             >= (math.inf if request.scenario_limit is None else request.scenario_limit)
             or len(counter.new_hits) >= request.candidate_limit
             or self._budget.spent
-            >= request.event_budget + compute_overrun_limit(counter.simulator, request.options)
+            >= request.event_budget
+            + compute_overrun_limit(
+                counter.simulator, request.options, has_report=counter.has_blocking_report()
+            )
         )

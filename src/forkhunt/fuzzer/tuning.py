@@ -23,6 +23,10 @@ MAX_RUN_WORK: Final = 8 * WORK_PER_SECOND
 # For costly daemons, those limits rise to these multiples of a run without faults. A stall lasts several.
 MIN_OVERRUN_RUN_COUNT: Final = 2
 RUN_WORK_FACTOR: Final = 8
+# From this start-up of a run, scenarios share their cluster, and a unit lasts for more runs.
+COSTLY_STARTUP_WORK: Final = 2 * WORK_PER_SECOND
+SHARED_CLUSTER_USE_COUNT: Final = 3
+SHARED_STARTUP_RUN_COUNT: Final = 10
 # Deep stages start after this share of a unit, so that an unknown shallow bug gives a short candidate first.
 CHEAP_HIT_SHARE: Final = 0.3
 # A height of 5 nodes has a tenth of the messages of one of 16.

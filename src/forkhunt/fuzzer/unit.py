@@ -4,10 +4,11 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.code_corpus import CodeCorpus
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
-from forkhunt.fuzzer.run_costs import compute_run_limit
+from forkhunt.fuzzer.run_costs import compute_run_limit, has_costly_startup
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.limits import MAX_TESTED_SKEW_MS
@@ -58,7 +59,12 @@ class SearchUnit:
         """Return the generator of one stage."""
         random, releases = self.create_random(stage_name), group_releases(self.simulator)
         descriptions = list(filter(None, map(get_description, self.simulator.origin.runtimes.values())))
-        return Generator(random, self.simulator.protocol, tuple(releases), options, releases, descriptions)
+        generator = Generator(
+            random, self.simulator.protocol, tuple(releases), options, releases, descriptions
+        )
+        if has_costly_startup(self.simulator, self.request.options):
+            generator.cluster_use_count = tuning.SHARED_CLUSTER_USE_COUNT
+        return generator
 
     def run_upgrades(self) -> None:
         """Run each declared upgrade once. The gate needs that, and a short search can miss a pair."""

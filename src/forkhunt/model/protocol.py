@@ -14,7 +14,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.formatter import Formatter
 from forkhunt.model.liveness import has_wrong_clocks
 from forkhunt.model.messages import Fields, MessageCodec
-from forkhunt.model.scenario import Match, Network, Nodes, Rule, Scenario
+from forkhunt.model.scenario import MAX_HEIGHTS, Match, Network, Nodes, Rule, Scenario
 from forkhunt.model.violation import NodeReplay, StepLog, Violation
 
 GenesisT = TypeVar("GenesisT")
@@ -282,6 +282,11 @@ class SafetyRules:
 
 class Schedules:
     """Faults that aim at the protocol's rounds and quorums."""
+
+    # The search's rare long runs have at most this many heights, unless the campaign's own runs do.
+    max_long_heights: int = MAX_HEIGHTS
+    # A stalled cluster gets this much more time before triage takes its stall for a lasting one.
+    recovery_timeout_ms: int = 60_000
 
     def generate_schedule(self, random: Random, scenario: Scenario) -> Scenario:
         """Return `scenario` with coordinated faults that aim at the protocol's quorum boundaries."""

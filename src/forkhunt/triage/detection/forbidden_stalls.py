@@ -115,8 +115,8 @@ def _is_stall_forbidden(simulator: Simulator, scenario: Scenario) -> bool:
         return False
     start_round, failed_count = _get_start_round(result, state), 0
     # A node's delay before it reconnects can grow with the time for which faults have cut it off.
-    first_ms, *later_ms = tuning.FORBIDDEN_STALL_TIMEOUTS_MS
-    for timeout_ms in (first_ms + result.duration_ms, *later_ms, *tuning.EXCUSED_ROUND_TIMEOUTS_MS):
+    first_ms = protocol.recovery_timeout_ms + result.duration_ms
+    for timeout_ms in (first_ms, *tuning.FORBIDDEN_STALL_TIMEOUTS_MS, *tuning.EXCUSED_ROUND_TIMEOUTS_MS):
         (height, round_number), fired_rules = _get_lowest_position(state), result.fired_rules
         is_excused = failed_count < tuning.FAILED_ROUND_COUNT <= round_number - start_round
         if timeout_ms in tuning.EXCUSED_ROUND_TIMEOUTS_MS and not is_excused:

@@ -106,7 +106,7 @@ def _extend_until_halt(simulator: Simulator, scenario: Scenario, result: RunResu
     A restarted node can take longer than the stall timeout to regain its height, and then meet another fault.
     """
     while True:
-        extended = extend_timeout(scenario, 2 * result.duration_ms + tuning.RECOVERY_TIMEOUT_MS)
+        extended = extend_timeout(scenario, 2 * result.duration_ms + simulator.protocol.recovery_timeout_ms)
         later = simulator.run(extended)
         if not is_stalled(later):
             return extended if later.ending == "stopped" else None

@@ -82,12 +82,16 @@ class StallTrials:
         """Test whether every honest node finalizes all heights of `scenario`."""
         return self._simulator.run(scenario).ending == "finished"
 
+    def _limit_count(self, required_count: int) -> int:
+        is_costly = self._budget.spent >= tuning.COSTLY_STALL_TEST_WORK
+        return min(required_count, tuning.COSTLY_STALL_COUNT) if is_costly else required_count
+
     def is_specific(self, references: Sequence[Scenario], required_count: int) -> bool:
         """Test whether `required_count` trials soon stall, while `references` finish with their timing."""
         stall_count = 0
         for trial in count():
             trial_limit = tuning.TRIALS_PER_STALL * stall_count + tuning.SPARE_TRIAL_COUNT
-            if stall_count >= required_count or trial > trial_limit:
+            if stall_count >= self._limit_count(required_count) or trial > trial_limit:
                 break
             # Each reference gets both an even and an odd trial in turn.
             if not self.is_finishing(vary_timing(references[trial // 2 % len(references)], trial)):
@@ -96,7 +100,7 @@ class StallTrials:
                 result = self._simulator.run(vary_timing(self._scenario, trial))
                 self._stalled_trials.append(is_stalled(result))
             stall_count += self._stalled_trials[trial]
-        return stall_count >= required_count
+        return stall_count >= self._limit_count(required_count)
 
     def find_blame(self) -> Blame | None:
         """Return the blame for a stall that depends on the builds, or None if it does not."""
@@ -163,7 +167,7 @@ class StallTrials:
         # A build's file operations and timeouts can just happen to meet a stall of the protocol, which
         # other crash points and latencies then show in the references.
         for trial in range(tuning.WIDE_TRIAL_COUNT):
-            if trial >= tuning.REQUIRED_STALL_COUNT and self._budget.is_spent:
+            if trial >= self._limit_count(tuning.REQUIRED_STALL_COUNT) and self._budget.is_spent:
                 break
             if not self.is_finishing(_vary_widely(references[trial % len(references)], trial)):
                 return False

@@ -37,7 +37,7 @@ class Goal(ABC):
     suspect: str | None = None
     # How many seeds a simplification that changes the timing deserves.
     seed_count = 1
-    # The limit of the budget, however slow the runs are.
+    # The limit of the budget, unless that is only a few runs.
     max_work = 2 * tuning.MIN_MINIMIZATION_WORK
 
     def __init__(self, simulator: Simulator, scenario: Scenario, result: RunResult, height: int) -> None:
