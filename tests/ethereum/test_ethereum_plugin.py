@@ -1,6 +1,7 @@
 """The plug-in's keys, genesis and faults, without any client."""
 
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -8,14 +9,15 @@ import pytest
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.neighbors import NeighborGenerator
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Skew
+from forkhunt.model.scenario import Match, Partition, Skew, Submit
 from forkhunt.model.scenario_codec import convert_scenario, decode_scenario, encode_scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.segment import StartPayload
 from forkhunt.model.work import SearchOptions
-from forkhunt.protocols.ethereum import identities, slots
+from forkhunt.protocols.ethereum import identities, operations, slots
 from forkhunt.protocols.ethereum.plugin import EthereumGenesis
 
 PROTOCOL = load_protocol("ethereum")
@@ -65,8 +67,13 @@ def test_generated_faults_start_before_the_last_finalization():
         end_ms = slots.GENESIS_MS + (scenario.heights + 2) * slots.EPOCH_DURATION_MS
         assert all(rule.at.height is None and rule.at.time_ms < end_ms for rule in scenario.rules)
         assert sum(abs(rule.offset_ms) for rule in scenario.rules if isinstance(rule, Skew)) <= 250
+        assert scenario.network.max_delay_ms < slots.SLOT_MS
+    assert {scenario.heights for scenario in scenarios[::2]} - {6} == {3, PROTOCOL.max_long_heights}
     matches = [rule.at for scenario in scenarios for rule in scenario.rules]
-    assert any(match.event == "proposal" for match in matches)
+    assert {"proposal", "operation"} <= {match.event for match in matches}
+    transactions = (rule.transaction for item in scenarios for rule in item.rules if isinstance(rule, Submit))
+    assert {text.partition("=")[0] for text in transactions} == set(operations.EFFECTIVE_TARGETS)
+    assert {scenario.genesis.electra_epoch for scenario in scenarios} == {0, 1, 2}
     # Just before the proposal of an epoch's first slot, and before the attestations of its last.
     assert {795, 728} <= {(match.time_ms - slots.GENESIS_MS) % slots.EPOCH_DURATION_MS for match in matches}
     assert max(scenario.genesis.validator_count for scenario in scenarios) > 1000
@@ -79,3 +86,28 @@ def test_simplification_lowers_the_validator_count_and_keeps_the_proposers():
         EthereumGenesis(variant=1, validator_count=64, randao_seed=7),
         EthereumGenesis(variant=0, validator_count=500, randao_seed=7),
     ]
+
+
+@pytest.mark.parametrize("transaction", ["exit=12", "exit", "transfer=1"])
+def test_an_unknown_operation_is_refused(transaction):
+    scenario = create_scenario(PROTOCOL, ["prysm"] * 4, rules=(Submit(transaction=transaction),))
+    with pytest.raises(InputError, match="expected KIND=N with N from 0 to 11"):
+        PROTOCOL.encode_transactions(scenario)
+    assert PROTOCOL.adapt_scenario(Random(0), scenario).rules == ()
+
+
+@pytest.mark.parametrize("validator_count", [64, 65, 66, 1200])
+def test_the_honest_nodes_have_a_quorum_without_the_reserve(validator_count):
+    honest_stake = validator_count - PROTOCOL.get_fault_limit(validator_count)
+    assert 3 * honest_stake >= 2 * (validator_count + operations.RESERVE_STAKE)
+
+
+def test_the_variants_around_a_fix_keep_to_slots_and_close_clocks():
+    partition = Partition(at=Match(time_ms=1000), nodes=(0,), duration_ms=3200)
+    parent = create_scenario(PROTOCOL, ["prysm", "lodestar"] * 2, heights=3, rules=(partition,))
+    simulator = SimpleNamespace(protocol=PROTOCOL, client_names=("lodestar", "prysm"))
+    generator = NeighborGenerator(Random(0), simulator, [parent])
+    rules = [rule for _ in range(200) for rule in generator.generate_variant().rules]
+    assert not any(map(slots.waits_for_height, rules))
+    assert max(abs(rule.offset_ms) for rule in rules if isinstance(rule, Skew)) <= 250
+    assert max(getattr(rule, "duration_ms", 0) for rule in rules) == 6 * slots.EPOCH_DURATION_MS

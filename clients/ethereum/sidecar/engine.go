@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -13,9 +14,42 @@ const methodNotFoundCode = -32601
 
 type object = map[string]any
 
-// engine serves the Engine API of Electra. It builds payloads without transactions, and accepts every payload.
+// engine serves the Engine API of Deneb and Electra. It builds payloads without transactions, and accepts every payload.
 type engine struct {
 	payloadsByID sync.Map
+	mutex        sync.Mutex
+	// The SSZ of the execution requests that no payload has had yet, by type.
+	pendingRequests [len(requestLimits)][][]byte
+}
+
+// The types of execution requests.
+const (
+	depositRequest = iota
+	withdrawalRequest
+	consolidationRequest
+)
+
+// By type, how many requests one payload can have.
+var requestLimits = [...]int{8192, 16, 2}
+
+func (engine *engine) addRequest(requestType int, encoded []byte) {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	engine.pendingRequests[requestType] = append(engine.pendingRequests[requestType], encoded)
+}
+
+// takeRequests returns the `executionRequests` of a payload.
+func (engine *engine) takeRequests() []string {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	requests := []string{}
+	for requestType, pending := range engine.pendingRequests {
+		if count := min(len(pending), requestLimits[requestType]); count > 0 {
+			requests = append(requests, fmt.Sprintf("0x%02x%x", requestType, slices.Concat(pending[:count]...)))
+			engine.pendingRequests[requestType] = pending[count:]
+		}
+	}
+	return requests
 }
 
 func formatZeros(size int) string { return "0x" + strings.Repeat("00", size) }
@@ -63,7 +97,7 @@ func (engine *engine) callMethod(method string, parameters []any) any {
 		return []any{object{"code": "XX", "name": "sidecar", "version": "1", "commit": formatZeros(4)}}
 	case "engine_exchangeCapabilities":
 		return parameters[0]
-	case "engine_newPayloadV4":
+	case "engine_newPayloadV3", "engine_newPayloadV4":
 		return createValidStatus(parameters[0].(object)["blockHash"])
 	case "engine_forkchoiceUpdatedV3":
 		headHash := parameters[0].(object)["headBlockHash"]
@@ -72,15 +106,18 @@ func (engine *engine) callMethod(method string, parameters []any) any {
 			result["payloadId"] = engine.buildPayload(headHash, parameters[1].(object))
 		}
 		return result
-	case "engine_getPayloadV4":
+	case "engine_getPayloadV3", "engine_getPayloadV4":
 		if payload, isStored := engine.payloadsByID.Load(parameters[0]); isStored {
-			return object{
+			result := object{
 				"executionPayload":      payload,
 				"blockValue":            "0x0",
 				"blobsBundle":           object{"commitments": []any{}, "proofs": []any{}, "blobs": []any{}},
-				"executionRequests":     []any{},
 				"shouldOverrideBuilder": false,
 			}
+			if method == "engine_getPayloadV4" {
+				result["executionRequests"] = engine.takeRequests()
+			}
+			return result
 		}
 	}
 	return nil

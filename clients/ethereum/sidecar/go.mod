@@ -2,7 +2,10 @@ module sidecar
 
 go 1.24.0
 
-require github.com/consensys/gnark-crypto v0.14.0
+require (
+	github.com/consensys/gnark-crypto v0.14.0
+	github.com/klauspost/compress v1.18.0
+)
 
 require (
 	github.com/bits-and-blooms/bitset v1.14.2 // indirect

@@ -1,72 +1,33 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"time"
+
+	"github.com/klauspost/compress/zstd"
 )
 
-// observer uses only the standard beacon API, so it works with any client.
+// observer uses the standard beacon API, so it works with any client.
 type observer struct {
-	client                         http.Client
-	baseURL                        string
-	genesisTime                    time.Time
-	slotDuration                   time.Duration
-	firstValidator, validatorCount int
+	chain                                chainConfig
+	api                                  *beaconClient
+	firstValidator, validatorCount       int
+	rejectedBlockGlob, rejectedStateGlob string
+	stateCompressor                      *zstd.Encoder
 }
 
-type blockHeader struct {
-	Slot       int    `json:"slot,string"`
-	ParentRoot string `json:"parent_root"`
-	StateRoot  string `json:"state_root"`
-}
-
-// fetchData decodes the `data` member of the response for path into data.
-func (node *observer) fetchData(path string, data any) error {
-	response, err := node.client.Get(node.baseURL + path)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s has the status %d", path, response.StatusCode)
-	}
-	return json.NewDecoder(response.Body).Decode(&struct{ Data any }{data})
-}
-
-func (node *observer) fetchHeader(blockID string) (header blockHeader, root string, err error) {
-	var data struct {
-		Root   string
-		Header struct{ Message blockHeader }
-	}
-	err = node.fetchData("/eth/v1/beacon/headers/"+blockID, &data)
-	return data.Header.Message, data.Root, err
-}
-
-// waitForSlot sleeps until percent of the next slot that has not reached that point, and returns that slot.
-func (node *observer) waitForSlot(percent int) int {
-	firstTime := node.genesisTime.Add(node.slotDuration * time.Duration(percent) / 100)
-	slot := max(0, int((time.Since(firstTime)+node.slotDuration)/node.slotDuration))
-	time.Sleep(time.Until(firstTime.Add(time.Duration(slot) * node.slotDuration)))
-	return slot
+func (node *observer) hasValidator(index int) bool {
+	return node.firstValidator <= index && index < node.firstValidator+node.validatorCount
 }
 
 // fetchCheckpoints returns the finalized checkpoints after lastEpoch. A node can finalize several at once.
 func (node *observer) fetchCheckpoints(lastEpoch int) ([]string, error) {
-	var data struct {
-		Finalized struct {
-			Epoch int `json:"epoch,string"`
-			Root  string
-		}
-	}
-	err := node.fetchData("/eth/v1/beacon/states/head/finality_checkpoints", &data)
-	if err != nil || data.Finalized.Epoch <= lastEpoch {
+	finalized, err := node.api.fetchFinalizedCheckpoint()
+	if err != nil || finalized.Epoch <= lastEpoch {
 		return nil, err
 	}
-	values, root := make([]string, data.Finalized.Epoch-lastEpoch), data.Finalized.Root
-	for epoch := data.Finalized.Epoch; epoch > lastEpoch; {
-		header, _, err := node.fetchHeader(root)
+	values, root := make([]string, finalized.Epoch-lastEpoch), finalized.Root
+	for epoch := finalized.Epoch; epoch > lastEpoch; {
+		header, _, err := node.api.fetchHeader(root)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +43,7 @@ func (node *observer) fetchCheckpoints(lastEpoch int) ([]string, error) {
 // logCheckpoints logs each finalized epoch once, from epoch 1 on.
 func (node *observer) logCheckpoints() {
 	for lastEpoch := 0; ; {
-		node.waitForSlot(50)
+		node.chain.waitForSlot(50)
 		values, err := node.fetchCheckpoints(lastEpoch)
 		if err != nil {
 			fmt.Println("observer:", err)
@@ -94,30 +55,18 @@ func (node *observer) logCheckpoints() {
 	}
 }
 
-// logHeads logs each new head by both of the roots with which a client can name a block that it rejects.
-func (node *observer) logHeads() {
-	for lastRoot := ""; ; {
-		node.waitForSlot(25)
-		if header, root, err := node.fetchHeader("head"); err == nil && root != lastRoot {
-			fmt.Printf("observer: the head at slot %d has the block root %s\n", header.Slot, root)
-			fmt.Printf("observer: the head at slot %d has the state root %s\n", header.Slot, header.StateRoot)
-			lastRoot = root
-		}
-	}
-}
-
 // fetchProposalSlots returns the slots of epoch in which a validator of the node proposes.
 func (node *observer) fetchProposalSlots(epoch int) (map[int]bool, error) {
 	var duties []struct {
 		Slot  int `json:"slot,string"`
 		Index int `json:"validator_index,string"`
 	}
-	if err := node.fetchData(fmt.Sprint("/eth/v1/validator/duties/proposer/", epoch), &duties); err != nil {
+	if err := node.api.fetchData(fmt.Sprint("/eth/v1/validator/duties/proposer/", epoch), &duties); err != nil {
 		return nil, err
 	}
 	slots := map[int]bool{}
 	for _, duty := range duties {
-		slots[duty.Slot] = node.firstValidator <= duty.Index && duty.Index < node.firstValidator+node.validatorCount
+		slots[duty.Slot] = node.hasValidator(duty.Index)
 	}
 	return slots, nil
 }
@@ -126,7 +75,7 @@ func (node *observer) fetchProposalSlots(epoch int) (map[int]bool, error) {
 func (node *observer) logDuties() {
 	var proposalSlots map[int]bool
 	for {
-		slot := node.waitForSlot(-5)
+		slot := node.chain.waitForSlot(-5)
 		fmt.Println("observer: before slot", slot)
 		if slot%slotsPerEpoch == 0 {
 			fmt.Println("observer: before epoch", slot/slotsPerEpoch)

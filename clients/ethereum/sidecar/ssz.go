@@ -65,6 +65,4 @@ func hashContainer(fieldRoots ...[]byte) []byte {
 	return merkleize(uint64(len(fieldRoots)), fieldRoots...)
 }
 
-func hashList(limit uint64, itemRoots ...[]byte) []byte {
-	return hashContainer(merkleize(limit, itemRoots...), encodeUint64(uint64(len(itemRoots))))
-}
+func hashEmptyList(limit uint64) []byte { return hashContainer(merkleize(limit), nil) }

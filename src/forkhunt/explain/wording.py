@@ -21,6 +21,7 @@ from forkhunt.model.triggers import Trigger
 from forkhunt.model.violation import (
     BLOCK_VALIDITY,
     EQUIVOCATION,
+    FORK_CHOICE,
     LOST_WRITE,
     NO_HEIGHT,
     REJECTED_BLOCK,
@@ -41,6 +42,7 @@ _SHOWN_REQUEST_LENGTH: Final = 200
 _SHOWN_REQUEST_COUNT: Final = 3
 _ACTIONS_WITHOUT_ROUND: Final = {
     BLOCK_VALIDITY: "disagrees with the reference model about a block",
+    FORK_CHOICE: "disagrees with the reference model about the fork choice",
     LOST_WRITE: "has lost an acknowledged write",
     REJECTED_BLOCK: "rejects an accepted block",
 }

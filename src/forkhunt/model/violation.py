@@ -9,6 +9,7 @@ from msgspec import Struct
 EQUIVOCATION: Final = "equivocation"
 FINALIZE_QUORUM: Final = "finalize_quorum"
 BLOCK_VALIDITY: Final = "block_validity"
+FORK_CHOICE: Final = "fork_choice"
 LOST_WRITE: Final = "lost_write"
 REJECTED_BLOCK: Final = "rejected_block"
 # The height of a violation that can affect any height, such as one in an election.

@@ -11,6 +11,7 @@ from forkhunt.model.scenario import (
     POWER_LOSSES,
     Crash,
     Match,
+    Network,
     Nodes,
     Partition,
     Pause,
@@ -31,8 +32,13 @@ _DUTY_OFFSETS_MS: Final = (0, SLOT_MS // 3, 2 * SLOT_MS // 3)
 _DUTY_SHIFTS_MS: Final = (-5, 1, 3)
 # Within a slot, across an epoch boundary, and long enough for each side to justify and finalize.
 _DURATIONS_MS: Final = (SLOT_MS // 3, SLOT_MS, 3 * SLOT_MS, EPOCH_DURATION_MS, 4 * EPOCH_DURATION_MS)
+# Long enough for an inactivity leak. The slots go on during a fault, and each costs as much as ever.
+_MAX_DURATION_MS: Final = 6 * EPOCH_DURATION_MS
+_TIME_FIELDS: Final = ("duration_ms", "delay_ms", "down_ms")
 # The protocol assumes synchronized clocks: MAXIMUM_GOSSIP_CLOCK_DISPARITY, on the clients' clocks.
 _MAX_CLOCK_DIFFERENCE_MS: Final = 500
+# Every block arrives before the attestations are due. With the default network, most are late.
+FAST_NETWORK: Final = Network(latency_ms=3, jitter_ms=6, batch_ms=5)
 
 
 def _draw_duty(random: Random, epoch: int) -> Match:
@@ -55,8 +61,14 @@ def _create_outage(random: Random, at: Match, nodes: Nodes) -> Rule:
 
 
 def generate_slot_fault(random: Random, scenario: Scenario) -> Rule:
-    """Return an outage of a proposer at its proposal, or of some nodes or one client's nodes at a duty."""
+    """Return an outage of one node at its proposal or operation, or of several at a duty or at the fork."""
     nodes = range(len(scenario.clients))
+    submitters = [rule.node for rule in scenario.rules if isinstance(rule, Submit)]
+    if submitters and random.randrange(4) == 0:
+        # The node loses the operation from its pool, or includes it on its own branch.
+        node = random.choice(submitters)
+        at = Match(event="operation", senders=(node,), skip=random.randrange(submitters.count(node)))
+        return _create_outage(random, at, (node,))
     if random.randrange(3) == 0:
         proposer = tuple(random.choices(nodes, [stake + 1 for stake in scenario.stakes]))
         return _create_outage(
@@ -66,7 +78,10 @@ def generate_slot_fault(random: Random, scenario: Scenario) -> Rule:
     group = [node for node in nodes if scenario.clients[node] == client]
     if len(group) == len(nodes) or random.randrange(2):
         group = shuffle_nodes(random, nodes)[: random.randint(1, max(1, len(nodes) // 2))]
-    return _create_outage(random, _draw_duty(random, random.randint(0, scenario.heights)), sort_nodes(group))
+    epoch = random.randint(0, scenario.heights)
+    if scenario.genesis and scenario.genesis.electra_epoch and random.randrange(2):
+        epoch = scenario.genesis.electra_epoch - random.randrange(2)
+    return _create_outage(random, _draw_duty(random, epoch), sort_nodes(group))
 
 
 def waits_for_height(rule: Rule) -> bool:
@@ -77,7 +92,7 @@ def waits_for_height(rule: Rule) -> bool:
 def move_rules_to_slots(random: Random, scenario: Scenario) -> Scenario:
     """Return `scenario` with a time in epoch H - 1 or H for each rule that waits for a height H.
 
-    It has no transactions, and its clocks stay within the protocol's assumption.
+    Its clocks and its latency stay within the protocol's assumptions, and its faults last a few epochs.
     """
     rules, skew_count = [], sum(isinstance(rule, Skew) for rule in scenario.rules)
     for rule in scenario.rules:
@@ -90,6 +105,9 @@ def move_rules_to_slots(random: Random, scenario: Scenario) -> Scenario:
         if isinstance(rule, Skew):
             limit_ms = _MAX_CLOCK_DIFFERENCE_MS // (2 * skew_count)
             rule = structs.replace(rule, offset_ms=max(-limit_ms, min(rule.offset_ms, limit_ms)))
-        if not isinstance(rule, Submit):
-            rules.append(rule)
-    return structs.replace(scenario, rules=tuple(rules))
+        times_ms = {
+            name: min(getattr(rule, name), _MAX_DURATION_MS) for name in _TIME_FIELDS if hasattr(rule, name)
+        }
+        rules.append(structs.replace(rule, **times_ms))
+    network = scenario.network if scenario.network.max_delay_ms < SLOT_MS else FAST_NETWORK
+    return structs.replace(scenario, rules=tuple(rules), network=network)

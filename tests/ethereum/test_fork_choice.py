@@ -1,0 +1,70 @@
+"""The check of a node's checkpoints and head, on small trees. A root is one letter."""
+
+import pytest
+
+from forkhunt.protocols.ethereum.fork_choice import Block, Store, check_store, decode_store
+from forkhunt.protocols.ethereum.reference import Checkpoint, Checkpoints
+
+
+def create_block(slot, parent, justified_epoch=0, unrealized_epoch=None):
+    epochs = justified_epoch, justified_epoch if unrealized_epoch is None else unrealized_epoch
+    return Block(
+        slot, parent, *(Checkpoints(Checkpoint(epoch, b"a"), Checkpoint(0, b"g")) for epoch in epochs)
+    )
+
+
+# Only the votes in c justify a, the checkpoint of epoch 2.
+BLOCKS = {
+    b"g": create_block(0, b""),
+    b"a": create_block(16, b"g"),
+    b"b": create_block(20, b"a"),
+    b"c": create_block(22, b"a", 0, 2),
+}
+
+
+def create_store(slot, head, weights, justified_epoch=0, start_slot=0):
+    justified = Checkpoint(justified_epoch, b"a" if justified_epoch else b"g")
+    weights = {b"g": 9, b"a": 9} | {root.encode(): weight for root, weight in weights.items()}
+    return Store(slot, start_slot, head, justified, Checkpoint(0, b"g"), weights)
+
+
+@pytest.mark.parametrize(
+    "store",
+    [
+        create_store(23, b"b", {"b": 5, "c": 4}),
+        create_store(23, b"c", {"b": 4, "c": 4}),
+        # At the next epoch, the justification is realized, and the heavier branch is no longer viable.
+        create_store(24, b"c", {"b": 5, "c": 4}, justified_epoch=2),
+        # The next proposer can ignore a late block.
+        create_store(22, b"a", {"c": 0}),
+        # A block without a verdict, and a restart from a trusted checkpoint.
+        create_store(23, b"a", {"b": 5, "x": 4}),
+        create_store(24, b"b", {"b": 5}, justified_epoch=2, start_slot=23),
+    ],
+)
+def test_a_store_that_the_specification_allows_passes(store):
+    assert check_store(store, BLOCKS, ()) == ""
+
+
+@pytest.mark.parametrize(
+    ("store", "problem"),
+    [
+        (create_store(23, b"c", {"b": 5, "c": 4}), "its head is 0x63, and its own weights give 0x62"),
+        (create_store(23, b"b", {"b": 4, "c": 4}), "its head is 0x62, and its own weights give 0x63"),
+        (create_store(24, b"b", {"b": 5, "c": 4}, 2), "its head is 0x62, and its own weights give 0x63"),
+        (create_store(23, b"a", {"c": 0}), "its head is 0x61, and its own weights give 0x63"),
+        (create_store(24, b"b", {"b": 5, "c": 4}), "its justified epoch is 0, and its blocks give 2"),
+        (create_store(23, b"c", {"c": 4}, 2), "its justified epoch is 2, and its blocks give 0"),
+    ],
+)
+def test_a_wrong_head_or_checkpoint_is_described(store, problem):
+    assert check_store(store, BLOCKS, ()) == problem
+
+
+def test_a_checkpoint_can_come_from_a_pruned_block():
+    assert check_store(create_store(24, b"b", {"b": 5}, justified_epoch=2), BLOCKS, [b"c"]) == ""
+
+
+def test_a_malformed_store_is_ignored():
+    assert decode_store(bytes(128 + 39)) is None
+    assert decode_store(bytes(128 + 40)).weights == {bytes(32): 0}
