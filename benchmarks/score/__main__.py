@@ -4,7 +4,8 @@ A bug is saved if the minimized form of a listed finding diverges with that bug 
 NAME/bug.patch, and optionally index.json: [{"name": NAME, "functions": [the patched functions]}].
 
 The set `real`, or a directory of NAME/bug.toml and NAME/fix.patch, has public bugs of released daemons.
-Each of those gets a trial of its own, which ends once the bug is saved.
+Each of those gets a trial of its own, which ends once the bug is saved. So does each bug in a directory of
+NAME/prysm.patch and NAME/lodestar.patch.
 """
 
 import argparse
@@ -19,6 +20,13 @@ import msgspec
 from benchmarks.campaigns import run_campaign
 from benchmarks.score.bug_sets import SET_NAMES, load_bug_set
 from benchmarks.score.builds import SetBuilds
+from benchmarks.score.ethereum import (
+    PlantedBug,
+    PlantedTrial,
+    find_planted_bugs,
+    format_planted_table,
+    run_planted_trial,
+)
 from benchmarks.score.real.bugs import RealBug, find_real_bugs
 from benchmarks.score.real.reporting import format_real_table, format_real_trial
 from benchmarks.score.real.trial import RealTrial, TrialSettings, run_trial
@@ -37,7 +45,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
     parser.add_argument("--parallel-trials", type=int, default=1, help="of real bugs, each with --jobs")
-    parser.add_argument("--bugs", nargs="+", metavar="NAME", help="only these real bugs")
+    parser.add_argument("--bugs", nargs="+", metavar="NAME", help="only these real or Ethereum bugs")
     parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
     parser.add_argument("--search", default="", metavar="TOML", help="search settings: 'stages.lift = 0'")
     parser.add_argument("--keep-unpatched", action="store_true", help="as for `forkhunt clients build`")
@@ -95,10 +103,38 @@ def _score_real_bugs(bugs: list[RealBug], arguments: argparse.Namespace) -> None
         print(f"\n{format_real_table(trials)}\n")
 
 
+def _score_ethereum_bugs(bugs: list[PlantedBug], arguments: argparse.Namespace) -> None:
+    if unknown := set(arguments.bugs or ()) - {bug.name for bug in bugs}:
+        raise SystemExit(f"unknown bug {min(unknown)!r}; expected {', '.join(bug.name for bug in bugs)}")
+    settings = TrialSettings(
+        arguments.builds_dir,
+        arguments.core_hours * 3600,
+        arguments.jobs,
+        arguments.forkhunt,
+        arguments.search,
+    )
+    trials = []
+    for bug in (bug for bug in bugs if not arguments.bugs or bug.name in arguments.bugs):
+        if "build" in arguments.steps:
+            bug.build_clients(arguments.builds_dir)
+        for seed in arguments.seeds:
+            score_path = arguments.output_dir / f"{bug.name}-{seed}.json"
+            if "run" in arguments.steps:
+                trial = run_planted_trial(bug, seed, score_path.with_suffix(""), settings)
+                score_path.write_bytes(msgspec.json.encode(trial))
+            if "print" in arguments.steps:
+                trials.append(msgspec.json.decode(score_path.read_bytes(), type=PlantedTrial))
+    if trials:
+        print(format_planted_table(trials), end="\n\n")
+
+
 def main() -> None:
     """Run the benchmark."""
     arguments, trials = _parse_arguments(), []
     for name in arguments.sets:
+        if ethereum_bugs := find_planted_bugs(name):
+            _score_ethereum_bugs(ethereum_bugs, arguments)
+            continue
         if real_bugs := find_real_bugs(name):
             _score_real_bugs(real_bugs, arguments)
             continue

@@ -84,7 +84,7 @@ class RealTrial(Struct):
         return next((form for form in self.forms if form.attribution == "saved"), None)
 
 
-def _measure_cpu_seconds(process: psutil.Process) -> float:
+def measure_cpu_seconds(process: psutil.Process) -> float:
     """Return the CPU time of `process` and its descendants, running or not."""
     total = 0.0
     # Parents come first, so a process that is reaped meanwhile is not counted twice.
@@ -106,9 +106,7 @@ def _list_forms(client: ClusterClient, campaign: str) -> Iterator[Form]:
 
 
 @contextmanager
-def _start_campaign(
-    path: Path, directory: Path, seed: int, settings: TrialSettings
-) -> Iterator[psutil.Popen]:
+def start_campaign(path: Path, directory: Path, seed: int, settings: TrialSettings) -> Iterator[psutil.Popen]:
     shutil.rmtree(directory, ignore_errors=True)
     directory.parent.mkdir(parents=True, exist_ok=True)
     program = [settings.executable] if settings.executable else [sys.executable, "-m", "forkhunt"]
@@ -141,7 +139,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
     listed: dict[Form, float] = {}
     cpu_seconds, scenario_count, client, task_seconds = 0.0, 0, None, {}
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
-        with _start_campaign(campaign_path, directory, seed, settings) as process:
+        with start_campaign(campaign_path, directory, seed, settings) as process:
             while not any(item.done() and item.result() == "saved" for item in attributions.values()):
                 time.sleep(POLL_INTERVAL_S)
                 if process.poll() is not None:
@@ -156,7 +154,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
                         forms += _list_forms(client, status.id)
                 except UnavailableError:
                     client = None  # A cluster that is starting can still change its ports.
-                if (cpu_seconds := _measure_cpu_seconds(process)) > settings.budget_s:
+                if (cpu_seconds := measure_cpu_seconds(process)) > settings.budget_s:
                     break
                 for form in forms:
                     listed.setdefault(form, cpu_seconds)
