@@ -1,5 +1,7 @@
 """A fix or a closure is decided once, and a bug that returns is found again."""
 
+from itertools import cycle, islice
+
 import pytest
 from fix_harness import Verification, verify_report
 from msgspec import structs
@@ -10,10 +12,15 @@ from test_report_doubts import find_report
 
 from forkhunt.engine.local import create_engine
 from forkhunt.files.build_settings import apply_settings
+from forkhunt.fuzzer.regressions import RegressionStage
+from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.fixes import FixTarget
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.runtimes.work_clock import read_work
 from forkhunt.triage.verification import forms
 from forkhunt.triage.verification.lineage import Lineage
 
@@ -102,6 +109,17 @@ def test_campaign_searches_around_earlier_items(load_builds):
     ]
     assert 0 < len(hits) < len(requests) / 2
     assert not any(engine.explore(request).candidates for request in hits)
+
+
+def test_variants_of_an_item_that_costs_a_whole_unit_take_a_fraction_of_one(load_builds):
+    simulator, budget, unit_count = create_engine("nerova", load_builds()).simulator, 3_000_000, 12
+    clients = tuple(islice(cycle(simulator.client_names), 48))
+    regressions = (encode_scenario(create_scenario(simulator.protocol, clients, heights=250)),)
+    start = read_work()
+    for seed in range(unit_count):
+        unit = SearchUnit(ExploreRequest(seed, budget, regressions=regressions), RunCounter(simulator))
+        RegressionStage(unit).run_iteration()
+    assert 0 < read_work() - start < budget * unit_count / 3
 
 
 def test_fixed_item_gives_its_scenario_to_later_campaigns(load_builds):
