@@ -1,6 +1,6 @@
 """Gate latency, server CPU and failover time, under simulated workers that speak the real protocol.
 
-Usage: python benchmarks/cluster_fleet.py [--hours 72] [--build-sets 3500 [--no-bug]] [--build-mb 100]
+Usage: python benchmarks/cluster_fleet.py [--hours 72] [--releases 27 --checks 182500] [--build-mb 100]
 
 With --remote, --directory configures servers that run on other machines, on what `fleet_store.py` wrote.
 """
@@ -38,7 +38,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
 AGENTS_PER_PROCESS = 250
-STEPS = ("steady", "failover", "next-release")
+STEPS = ("steady", "failover", "restart", "next-release")
 # They are opened before the measurement. A query's latency includes its wait for one.
 GATE_CONNECTION_COUNT = 32
 QUERIES_PER_SECOND = 200
@@ -121,6 +121,27 @@ def count_read_bytes(process_id: int) -> int:
     return int(Path(f"/proc/{process_id}/io").read_text().split()[1])
 
 
+def format_memory(process_id: int) -> str:
+    """Return `VmRSS` and `VmHWM` of proc_pid_status(5)."""
+    fields = dict(line.split(":") for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
+    resident, peak = (int(fields[key].split()[0]) >> 10 for key in ("VmRSS", "VmHWM"))
+    return f"{resident} MiB (peak {peak})"
+
+
+def measure_restart(local: LocalCluster) -> None:
+    """Start all coordinators at once on empty directories. After an upgrade they read the same checkpoint."""
+    coordinators = local.get_nodes()[3:6]
+    for node in coordinators:
+        os.kill(local.get_process_id(node), signal.SIGKILL)
+    time.sleep(1)
+    for node in coordinators:
+        shutil.rmtree(local.cluster.directory / node.name)
+    print(f"all coordinators are ready {wait_until_ready(local):.1f} s after their restart")
+    for node in coordinators:
+        pid = local.get_process_id(node)
+        print(f"{node.name}: {processes.get_cpu_seconds(pid):.1f} CPU seconds, {format_memory(pid)}")
+
+
 def get_run_queue_seconds(process_id: int) -> float:
     """Return how long the main thread was runnable without a core. With much of it, latencies mean little."""
     return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[1]) / 1e9
@@ -136,28 +157,33 @@ def measure_steady_state(
         latencies = uvloop.run(measure_gate(cluster, campaign, index, arguments.seconds / 2))
         print(f"gate on coordinator-{index}: {latencies}")
     end = time.monotonic()
+    cpu_seconds = {name: processes.get_cpu_seconds(pid) - cpu_before[name] for name, pid in servers.items()}
+    parts, shares = read_parts(cluster.directory), Counter()
+    unit_count = (
+        sum(part.kind == "explore" and start < part.end < end for part in parts) / arguments.executors
+    )
     for name, pid in servers.items():
-        resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-        cores = (processes.get_cpu_seconds(pid) - cpu_before[name]) / (end - start)
         print(
-            f"{name}: {cores:.2f} cores, {resident_pages * os.sysconf('SC_PAGESIZE') >> 20} MiB,",
+            f"{name}: {cpu_seconds[name] / (end - start):.2f} cores,",
+            f"{1000 * cpu_seconds[name] / max(1, unit_count):.1f} ms for each unit, {format_memory(pid)},",
             f"{(get_run_queue_seconds(pid) - waits_before[name]) / (end - start):.0%} runnable but waiting,",
             f"{count_read_bytes(pid) / 1e9:.1f} GB read since its start",
         )
     print(f"/metrics on coordinator-0: {uvloop.run(measure_scrape(cluster))}")
-    parts, shares = read_parts(cluster.directory), Counter()
     executor_seconds = (end - start) * arguments.agents * arguments.executors
     for part in parts:
         shares[part.kind] += compute_overlap_s(part, start, end) / executor_seconds
     kinds = ", ".join(f"{kind} {share:.1%}" for kind, share in shares.most_common())
-    print(f"busy executors: {shares.total():.1%}; {kinds}")
+    print(
+        f"busy executors: {shares.total():.1%}; {kinds}; unrepeated {shares.total() - shares['repeated']:.1%}"
+    )
     if shares["explore"]:
         searches = (part for part in parts if part.kind == "explore")
         print(f"new coverage is in use everywhere {format_coverage_delay(searches, start, end)}")
 
 
 def measure_next_release(cluster: Cluster, client: ClusterClient, seconds: float) -> None:
-    """Time the checks of builds without the bug, up to `clean` or the regeneration of the omitted hits."""
+    """Time a campaign on builds without the bugs, and its rechecks and reruns."""
     contents = create_builds("next")
     spec = create_spec(contents, duration_s=seconds)
     started_at = time.monotonic()
@@ -173,6 +199,11 @@ def measure_next_release(cluster: Cluster, client: ClusterClient, seconds: float
         f"its {seconds:g} s campaign is {status.verdict.verdict}",
         f"after {time.monotonic() - started_at:.0f} s",
         *reasons,
+    )
+    check_seconds = {kind: status.cpu_seconds.get(kind, 0.0) for kind in ("recheck", "rerun")}
+    print(
+        *(f"{kind} {value:,.0f} core-seconds," for kind, value in check_seconds.items()),
+        f"or {sum(check_seconds.values()) / sum(status.cpu_seconds.values()):.2%} of its CPU",
     )
     print(f"its gate on coordinator-2: {uvloop.run(measure_gate(cluster, campaign, 2, seconds))}")
 
@@ -234,6 +265,8 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
         measure_steady_state(cluster, servers, campaign, arguments)
     if local and "failover" in arguments.steps:
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")
+    if local and "restart" in arguments.steps:
+        measure_restart(local)
     if "next-release" in arguments.steps:
         client.stop_campaign(campaign)
         measure_next_release(cluster, client, arguments.seconds)

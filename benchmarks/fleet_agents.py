@@ -65,7 +65,7 @@ class SimulatedAgent(Agent):
             start = max(time.monotonic(), self._free_times[0])
             heapq.heapreplace(self._free_times, end := start + seconds * random.uniform(0.8, 1.2))
             parts.append(Part(self._index, tasks.get_kind(task), start, end, corpus_length))
-        self._output.write(msgspec.json.encode(parts) + b"\n")
+        self._output.write(msgspec.json.encode((task.id, parts)) + b"\n")
         ends = sorted(part.end for part in parts)
         while (ended_count := bisect.bisect(ends, now := time.monotonic())) < len(ends):
             self._demands[task.id] = len(ends) - ended_count
@@ -153,7 +153,15 @@ def run_agents(
 
 
 def read_parts(directory: Path) -> list[Part]:
-    decoder = msgspec.json.Decoder(list[Part])
+    """Return the parts of all tasks. Those of a task that had already run have the kind "repeated"."""
+    decoder = msgspec.json.Decoder(tuple[str, list[Part]])
     # The last line can be incomplete.
     contents = (path.read_bytes().rpartition(b"\n")[0] for path in directory.glob("parts-*.log"))
-    return [part for content in contents for parts in decoder.decode_lines(content) for part in parts]
+    runs = [run for content in contents for run in decoder.decode_lines(content)]
+    task_ids, all_parts = set(), []
+    for task_id, parts in sorted(runs, key=lambda run: run[1][0].start):
+        # A recheck keeps its id for further scenarios.
+        is_repeated = task_id in task_ids and parts[0].kind != "recheck"
+        all_parts += (part._replace(kind="repeated") for part in parts) if is_repeated else parts
+        task_ids.add(task_id)
+    return all_parts

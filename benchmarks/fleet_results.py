@@ -3,7 +3,7 @@
 import hashlib
 import random
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import lru_cache
 
 import msgspec
@@ -80,23 +80,23 @@ def create_statistics(scenario_count: int) -> work.Statistics:
 
 
 def create_hit_batches(
-    duplicates: Iterable[work.DuplicateHits], limits: tasks.ResultLimits
+    duplicates: Sequence[work.DuplicateHits], limits: tasks.ResultLimits
 ) -> tuple[tasks.HitBatch, ...]:
-    """Return new scenarios for the hits of `duplicates` that `limits` do not omit."""
+    """Return new scenarios for the hits of `duplicates`, which have one cause, that `limits` do not omit."""
     full_classes, classes = set(limits.full_classes), {}
     for item in () if limits.omits_hits else duplicates:
         if (hit_class := tasks.hash_hit_class(item.signature, item.hit_class)) not in full_classes:
             classes |= {create_scenario(HIT_SIZE): hit_class for _ in range(item.hit_count)}
-    return tasks.create_hit_batches(classes, create_cause(0).signature, classes)
+    return tasks.create_hit_batches(classes, duplicates[0].signature, classes) if classes else ()
 
 
 @lru_cache(maxsize=64)
-def create_duplicates(variant: int, hit_count: int) -> tuple[work.DuplicateHits, ...]:
+def create_duplicates(variant: int, hit_count: int, cause_index: int = 0) -> tuple[work.DuplicateHits, ...]:
     """A few classes have most of the hits."""
-    generator, signature = random.Random(variant), create_cause(0).signature
+    generator, signature = random.Random(variant), create_cause(cause_index).signature
     counts = Counter(min(MAX_HIT_CLASS, int(generator.paretovariate(1))) for _ in range(hit_count))
     return tuple(
-        work.DuplicateHits(signature, count, create_reproduction(), hit_class=f"class-{hit_class}")
+        work.DuplicateHits(signature, count, create_reproduction(cause_index), hit_class=f"class-{hit_class}")
         for hit_class, count in counts.items()
     )
 

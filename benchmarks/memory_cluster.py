@@ -13,6 +13,7 @@ import msgspec
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.check_api import CheckSpec, CheckStatus, is_check_id
 from forkhunt.cluster.check_records import CheckStarted
+from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.checks.results import append_result
 from forkhunt.cluster.coordinator.checks.verdict import describe_check
 from forkhunt.cluster.coordinator.gate import gate
@@ -84,7 +85,10 @@ class MemoryCluster:
 
     def start_campaign(self, spec: api.CampaignSpec) -> str:
         ids, sequence_number = (spec.get_id(), spec.build_set.get_id()), len(self.state.campaigns) + 1
-        self.save_record(records.CampaignStarted(*ids, spec, "admin", self.now, None, sequence_number))
+        replays = create_release_tasks(self.state, spec.build_set)
+        self.save_record(
+            records.CampaignStarted(*ids, spec, "admin", self.now, None, sequence_number, tasks=replays)
+        )
         return ids[0]
 
     def get_status(self, campaign_id: str) -> api.CampaignStatus:
