@@ -213,6 +213,8 @@ def measure_start(cluster: Cluster, campaign: str, arguments: argparse.Namespace
     while (count := len({part.agent for part in read_parts(directory)})) < arguments.agents:
         print(f"{count} agents work after {time.monotonic() - started_at:.0f} s")
         if time.monotonic() > started_at + arguments.start_timeout_s:
+            if count == 0:
+                raise TimeoutError(f"no agent has started a task; see {directory / 'agents.log'}")
             return
         latencies = uvloop.run(measure_gate(cluster, campaign, 2, min(10, arguments.seconds)))
         print(f"gate on coordinator-2: {latencies}")

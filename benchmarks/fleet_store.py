@@ -106,11 +106,12 @@ class History(MemoryCluster):
 
     def add_analyses(self, campaign: str, cause_index: int, count: int) -> None:
         """Add the records of `count` samples that were duplicates."""
-        builds, payload = self.get_builds(campaign), self.log.append_payload(None)
+        builds = self.get_builds(campaign)
         hits = {grouping.compute_finding_id(builds, results.create_cause(cause_index).signature): 0}
         for index in range(count):
+            payload = self.log.append_record(EMPTY_RECORD)
             task = tasks.AnalyzeTask(
-                id=api.compute_id("candidate", builds.id, index),
+                id=api.compute_id("sample", payload),
                 build_set=builds.id,
                 candidate=payload,
                 split=f"class-{index % results.MAX_HIT_CLASS}",
@@ -132,7 +133,9 @@ class History(MemoryCluster):
             if random.random() < FAILED_CHECK_SHARE:
                 self.builds.add(content)
                 form = self.log.append_payload(results.create_reproduction())
-                item = StoredItem(CheckItem(check.id, "divergence", ("client0",), "a summary"), form, check.id)
+                item = StoredItem(
+                    CheckItem(check.id, "divergence", ("client0",), "a summary"), form, check.id
+                )
                 result = replace(result, status=replace(result.status, verdict="failed"), items=(item,))
             self.save_record(result)
 

@@ -338,6 +338,15 @@ def test_total_of_repeated_parts_does_not_depend_on_their_order(seed):
     assert len(totals) == 1
 
 
+def test_packed_counter_is_small_and_still_recognizes_repeated_parts():
+    counter = seeds.ScenarioCounter()
+    assert counter.add_parts(1, range(1 << 20), 10 << 20) == 10 << 20
+    size = len(msgspec.msgpack.encode(counter))
+    counter.pack_blocks()
+    assert len(msgspec.msgpack.encode(counter)) < size / 4
+    assert counter.add_parts(2, range((1 << 20) - 5, (1 << 20) + 5), 100) == 50
+
+
 def test_counter_of_hour_72_is_as_small_as_that_of_hour_1():
     """Each unit rewrites its block, so the block's size is the cost of a unit."""
 

@@ -21,7 +21,6 @@ from forkhunt.cluster.admin import text as cluster_text
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
-from forkhunt.cluster.coordinator.state import regression_set
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.worker import results
@@ -254,17 +253,6 @@ def test_hits_that_an_earlier_release_omitted_need_one_waiver_for_all_builds():
     releases.save_record(records.DecisionMade(waiver))
     verdict = releases.get_status(campaign).verdict
     assert (verdict.verdict, verdict.waivers, verdict.dropped_hit_count) == ("clean", [waiver], omitted_count)
-
-
-def test_sample_has_every_cause_before_a_second_batch_of_any():
-    releases = Releases()
-    releases.search_release(0, create_outcome(a=500))
-    sample = regression_set.select_sample(releases.state, "fake", 50)
-    assert sorted((batch.kind, batch.length) for batch in sample) == [
-        ("hits", 1),
-        ("hits", 32),
-        ("reproduction", 1),
-    ]
 
 
 def test_size_of_a_result_does_not_depend_on_the_hits_of_full_classes():

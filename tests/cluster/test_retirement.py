@@ -118,6 +118,19 @@ def test_burst_of_campaigns_retires_none_before_its_verdict_can_be_read():
     assert {get_verdict(cluster, release).verdict for release in range(count)} == {"clean"}
 
 
+def test_stored_releases_with_unfinished_checks_retire_before_those_run():
+    """After an upgrade that repeats all checks, none of them has settled."""
+    cluster = MemoryCluster()
+    cluster.start_campaign(create_spec(0))
+    cluster.run_until_idle(partial(run_task, bug="first"))
+    for release in range(1, count := 4 * tuning.MAX_LATER_RELEASES):
+        cluster.save_record(
+            records.CampaignClosed(cluster.start_campaign(create_spec(release)), "scenarios", 0.0)
+        )
+    cluster.poll_tasks(WORKER, 1, 0)
+    assert list_active_releases(cluster) == list(range(count - 2 * tuning.MAX_LATER_RELEASES, count))
+
+
 def test_releases_that_an_admin_has_retired_do_not_displace_an_older_one():
     cluster = create_history(2)
     for release in range(2, 3 * tuning.MAX_LATER_RELEASES):

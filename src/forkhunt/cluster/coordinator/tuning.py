@@ -128,6 +128,8 @@ CHEAP_SAMPLE_COST: Final = 10_000_000
 # A daemon's hit that lacks this percentage of its nearest cause's lines is analyzed up to that load.
 NOVEL_DISTANCE: Final = 25
 MAX_TRACED_LOAD: Final = 6
+# Every executor holds the known causes, so further samples of a class that found nothing new add none.
+MAX_CAUSES_PER_CLASS: Final = 32
 MAX_SAMPLES_PER_UNIT: Final = 2
 MAX_WAITING_SAMPLES: Final = 16
 

@@ -328,7 +328,10 @@ class _SubmissionWriter:
                     original = analysis.minimized
                 position = task.candidate if original == candidate else self._log.append_payload(original)
                 self._add_occurrence(cause, original, position, analysis.minimized, task.finder)
-            else:
+            elif (
+                not task.is_sample
+                or self._builds.consecutive_duplicate_counts.get(task.split, 0) < tuning.MAX_CAUSES_PER_CLASS
+            ):
                 self._log.append_record(records.CauseAdded(self._builds.id, cause))
             if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
                 self._hit_writer.keep_hits(cause.signature, _FORM_CLASS, [analysis.minimized.scenario])
@@ -384,10 +387,12 @@ class _SubmissionWriter:
         """Add the analysis of `candidate`. With a `hit_class`, it is a sample of that class of duplicates."""
         task_id = compute_id("candidate", self._builds.id, candidate)
         if task_id not in self._state.added_ids:
+            position = self._log.append_payload(candidate)
+            task_id = compute_id("sample", position) if hit_class else task_id
             task = AnalyzeTask(
                 id=task_id,
                 build_set=self._builds.id,
-                candidate=self._log.append_payload(candidate),
+                candidate=position,
                 split=hit_class or compute_id("split", sorted(sorted(names) for names in candidate.clients)),
                 finder=finder,
                 cpu_seconds_before=cpu_seconds_before,

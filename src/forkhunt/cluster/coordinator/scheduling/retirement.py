@@ -23,8 +23,8 @@ def list_due_retirements(state: CoordinatorState) -> Iterator[BuildState]:
             own = campaigns[builds.id]
             ends = (max(item.active_until, state.checks.base_uses.get(item.build_set, 0)) for item in own)
             later_count = len(starts) - bisect.bisect_left(starts, max(ends))
-            is_awaited = any(
-                item.close_reason is None or item.build_set in state.hints.unsettled_ids for item in own
-            )
-            if later_count >= tuning.MAX_LATER_RELEASES and not is_awaited:
+            # Its first verdict can wait for the checks that the later releases keep adding.
+            is_awaited = any(item.build_set in state.hints.unsettled_ids for item in own)
+            limit = tuning.MAX_LATER_RELEASES * (2 if is_awaited else 1)
+            if later_count >= limit and all(item.close_reason for item in own):
                 yield builds

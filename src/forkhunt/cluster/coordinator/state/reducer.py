@@ -228,7 +228,9 @@ def _update_unsettled_ids(
         state.hints.unsettled_ids.discard(builds.id)
     if builds.id not in state.hints.unsettled_ids:
         return
-    if (builds.saved and not any(builds.tasks.values())) or not reruns.has_tasks(state, builds):
+    # No rerun changes the verdict of blocked builds.
+    has_only_reruns = not any(tasks for kind, tasks in builds.tasks.items() if kind != get_kind(RerunTask))
+    if (builds.saved and has_only_reruns) or not reruns.has_tasks(state, builds):
         state.hints.unsettled_ids.remove(builds.id)
         if has_grace_period and not builds.saved:
             state.hints.grace_seconds[builds.id] = tuning.SETTLEMENT_GRACE_S
@@ -247,6 +249,17 @@ def _update_close_reason(state: CoordinatorState, campaign: CampaignState) -> No
     campaign.close_reason = min(reasons, default=None)
     state.campaign_index.update_campaign(campaign)
     retirement.update_retirement(state, state.builds[campaign.build_set])
+    _pack_counters(campaign)
+
+
+def _pack_counters(campaign: CampaignState) -> None:
+    if campaign.close_reason is not None and campaign.open_unit_count == campaign.quarantined_unit_count:
+        for counter in (
+            campaign.explored_scenarios,
+            campaign.unique_scenarios,
+            *campaign.distinct_counters.values(),
+        ):
+            counter.pack_blocks()
 
 
 def _resume_campaign(state: CoordinatorState, record: records.CampaignResumed) -> None:
@@ -275,15 +288,25 @@ def _keep_task_scenario(state: CoordinatorState, stream: int, record: records.Ta
 
 def _add_stored_task(state: CoordinatorState, task: Task) -> None:
     builds = state.builds[task.build_set]
-    if isinstance(task, AuditTask) and task.id == compute_id("audit", task.sample):
-        builds.add_task(task)  # No other record has its id, which would take memory for ever.
-    elif task.id not in state.added_ids:
+    if not _has_unique_id(task):
+        if task.id in state.added_ids:
+            return
         state.added_ids.add(task.id)
-        builds.add_task(task)
-        if isinstance(task, ScenarioTask):
-            state.hints.unsettled_ids.add(builds.id)
-        if isinstance(task, AnalyzeTask) and task.rerun_of:
-            builds.unexplained_reruns[task.id] = task.rerun_of
+    builds.add_task(task)
+    if isinstance(task, ScenarioTask):
+        state.hints.unsettled_ids.add(builds.id)
+    if isinstance(task, AnalyzeTask) and task.rerun_of:
+        builds.unexplained_reruns[task.id] = task.rerun_of
+
+
+def _has_unique_id(task: Task) -> bool:
+    """Test whether no other record can add `task`, so that its id need not take memory for ever."""
+    match task:
+        case AuditTask():
+            return task.id == compute_id("audit", task.sample)
+        case AnalyzeTask(is_sample=True):
+            return task.id == compute_id("sample", task.candidate)
+    return False
 
 
 def _announce_report(
@@ -341,6 +364,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
             campaign = state.campaigns[task.campaign]
             campaign.feature_count = state.count_features(campaign)
             _count_unit(campaign, task, record, task.id in builds.quarantined)
+            _pack_counters(campaign)
             if campaign.closes and campaign.close_reason is None:
                 _update_close_reason(state, campaign)
         case AnalyzeTask():
@@ -365,7 +389,7 @@ def _count_hits(
     """Count the most hits of any completion of a task. They differ if the known causes grew."""
     hits = record.hits
     # The units of blocked builds are too many to remember, and each pins its inputs.
-    if hits and not (builds.saved and record.task.startswith("unit-")):
+    if any(hits.values()) and not (builds.saved and record.task.startswith("unit-")):
         offset = record.rerun_end if record.rerun_start is None else (record.rerun_start,)
         counted = builds.task_hits.setdefault(compute_id("hits", record.task, offset, record.rechecked), {})
         hits = {finding: max(0, count - counted.get(finding, 0)) for finding, count in hits.items()}

@@ -5,8 +5,7 @@ exceed a bound by their results in flight, and no order of the records loses a s
 """
 
 from collections.abc import Container, Iterator
-from itertools import chain, zip_longest
-from typing import NamedTuple
+from itertools import chain
 
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
@@ -16,15 +15,6 @@ from forkhunt.cluster.records import HitsKept
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import UNCLASSIFIED, BatchKind
 from forkhunt.model.finding import ReportKind
-
-
-class SampleBatch(NamedTuple):
-    """The payload at `position` has `length` scenarios of the build set `origin`."""
-
-    origin: str
-    kind: BatchKind
-    position: Position
-    length: int
 
 
 def get_regression_set(state: CoordinatorState, builds: BuildState) -> RegressionSet:
@@ -137,25 +127,3 @@ def list_full_classes(state: CoordinatorState, builds: BuildState) -> tuple[str,
         classes = (*chain(*(quota.list_full_classes() for quota in quotas)), *[UNCLASSIFIED] * (not has_room))
         state.hints.full_classes[builds.id] = version, classes
     return classes
-
-
-def select_sample(state: CoordinatorState, protocol: str, scenario_count: int) -> list[SampleBatch]:
-    """Return whole batches with at most `scenario_count` scenarios in all. The causes take turns."""
-    regression_set = state.regression_sets.get(protocol, RegressionSet())
-    causes: dict[tuple[str, BatchKind], list[Segment]] = {}
-    for _, segment in sorted(regression_set.segments.items()):
-        if is_required(state, segment):
-            causes.setdefault((segment.finding, segment.kind), []).append(segment)
-
-    def list_batches(segments: list[Segment]) -> Iterator[SampleBatch]:
-        for item in segments:
-            for batch in range(len(item.ends)):
-                length = len(item.get_batch_range(batch))
-                yield SampleBatch(item.origin, item.kind, item.get_position(batch), length)
-
-    sample = []
-    for batch in filter(None, chain.from_iterable(zip_longest(*map(list_batches, causes.values())))):
-        if (scenario_count := scenario_count - batch.length) < 0:
-            break
-        sample.append(batch)
-    return sample

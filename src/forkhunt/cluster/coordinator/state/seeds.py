@@ -7,10 +7,13 @@ Adding a unit takes the same time at any part number, and every order of units g
 from bisect import bisect_left, bisect_right
 from typing import Final
 
-from msgspec import Struct, field
+import zstandard
+from msgspec import Struct, field, msgpack
 
 # Part numbers that agree in this many leading bits share a block, so memory is logarithmic in their count.
 SIGNIFICANT_BIT_COUNT: Final = 9
+# A block takes about 600 bytes, and a counter of 72 hours on a large fleet has 6,000.
+_MIN_PACKED_BLOCK_COUNT: Final = 64
 
 
 class IntervalSet(Struct):
@@ -62,6 +65,15 @@ class ScenarioCounter(Struct):
     completed_parts: IntervalSet = field(default_factory=IntervalSet)
     # By the first part number of the block.
     blocks: dict[int, Block] = {}
+    # `blocks`, compressed, from `pack_blocks` until the next part.
+    packed_blocks: bytes = b""
+
+    def pack_blocks(self) -> None:
+        """Free the memory of a counter that will probably get no further part."""
+        if len(self.blocks) >= _MIN_PACKED_BLOCK_COUNT:
+            # The copy drops the compressor's spare capacity.
+            self.packed_blocks = bytes(memoryview(zstandard.compress(msgpack.encode(self.blocks), 1)))
+            self.blocks = {}
 
     def complete_unit(self, unit_id: str, parts: range, scenario_count: int) -> int:
         """Add the `scenario_count` scenarios of a unit. Return the change of the campaign's total."""
@@ -69,6 +81,9 @@ class ScenarioCounter(Struct):
 
     def add_parts(self, stream: int, parts: range, scenario_count: int) -> int:
         """Add what the scheduler of `stream` has counted in `parts`. Return the change of the total."""
+        if self.packed_blocks:
+            self.blocks = msgpack.decode(zstandard.decompress(self.packed_blocks), type=dict[int, Block])
+            self.packed_blocks = b""
         # The first `larger_count` parts have one scenario more than `part_size`.
         part_size, larger_count = divmod(scenario_count, len(parts))
         change, start = 0, parts.start

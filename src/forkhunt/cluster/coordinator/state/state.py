@@ -334,7 +334,7 @@ class CoordinatorState(Struct, dict=True):
     prune_count: int = 0
     # The shortest prefix of the log that holds their records.
     restore_lengths: Lengths = field(default_factory=dict)
-    # Tasks and occurrences that were ever added, other than units, audits and rechecks.
+    # Tasks and occurrences that were ever added, other than units, audits, samples and rechecks.
     added_ids: set[str] = set()
     # The stored ids of campaigns, by the id that this release derives from their specs.
     stored_campaign_ids: dict[str, str] = {}
