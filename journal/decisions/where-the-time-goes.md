@@ -84,7 +84,7 @@ It had 32 workers of eight cores, the source 6dd74c2f, and durations of 100 s an
 | Status query: median; p99 | 16; 42 ms | 13; 28 ms |
 
 Eight executors share one compilation, so its share fell. The tail of the fix was again one task, the regeneration and rerun of one unit's omitted hits.
-No worker of the fix got a task for the first 21 s, although the fleet was idle. That is not explained. The search around earlier items took 11,634 of the
+No worker of the fix got a task for the first 21 s, although the fleet was idle. [idle-start-of-a-campaign.md](../bugs/idle-start-of-a-campaign.md) has the cause. The search around earlier items took 11,634 of the
 50,700 CPU seconds of the fix's search, or 23%, where 5% was intended.
 
 The report came back, and its cause is in [fix-behind-a-slow-step.md](../bugs/fix-behind-a-slow-step.md). The fixes of all seven findings and of all other
