@@ -24,7 +24,7 @@ from pathlib import Path
 
 import fleet_agents
 import fleet_results
-from cluster_fleet import measure_start, start_servers, write_builds
+from cluster_fleet import start_servers, write_builds
 from fleet_figures import format_latencies
 from fleet_store import add_store_options
 from msgspec import structs
@@ -34,6 +34,7 @@ from forkhunt.cluster.admin import checks
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster
 from forkhunt.cluster.check_api import CheckSpec, CheckStatus, is_check_id
+from forkhunt.cluster.host import processes
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
@@ -83,13 +84,18 @@ class CompilingAgent(fleet_agents.SimulatedAgent):
         return result
 
 
+def run_agents(*arguments: object) -> None:
+    """Linux shares a busy core between sessions, and each server has one of its own."""
+    processes.exit_with_parent(os.getppid())
+    os.setsid()
+    fleet_agents.run_agents(*arguments)
+
+
 def start_agents(
     directory: Path, indexes: range, builds: dict[str, Build], arguments: argparse.Namespace, stack: ExitStack
 ) -> multiprocessing.Process:
     originals = {build.digest: build.path for build in builds.values()}
-    process = multiprocessing.Process(
-        target=fleet_agents.run_agents, args=(directory, indexes, originals, arguments)
-    )
+    process = multiprocessing.Process(target=run_agents, args=(directory, indexes, originals, arguments))
     process.start()
     stack.callback(process.kill)
     return process
@@ -192,6 +198,17 @@ def list_busy_shares(directory: Path, indexes: set[int], start: float, executor_
     return [count / (len(indexes) * executor_count) for count in accumulate(counts[:-1])]
 
 
+def wait_until_busy(
+    directory: Path, indexes: set[int], start: float, arguments: argparse.Namespace
+) -> list[float]:
+    """Return `list_busy_shares` once it has met the target for `--seconds`, or after `MAX_RECOVERY_S`."""
+    shares, length = [0.0], int(arguments.seconds)
+    while len(shares) < MAX_RECOVERY_S and min(shares[-length:]) < TARGET_BUSY_SHARE:
+        time.sleep(arguments.seconds)
+        shares = list_busy_shares(directory, indexes, start, arguments.executors)
+    return shares
+
+
 def format_recovery(shares: list[float]) -> str:
     last_low = max((index for index, share in enumerate(shares) if share < TARGET_BUSY_SHARE), default=-1)
     recovery = "never" if last_low == len(shares) - 1 else f"from {last_low + 1} s on"
@@ -223,12 +240,7 @@ def measure_preemption(
             directory, group := range(start, 2 * arguments.agents, GROUP_COUNT), builds, arguments, stack
         )
         indexes.update(group)
-    shares: list[float] = []
-    while (
-        len(shares) < MAX_RECOVERY_S and min(shares[-int(arguments.seconds) :], default=0) < TARGET_BUSY_SHARE
-    ):
-        time.sleep(arguments.seconds)
-        shares = list_busy_shares(directory, indexes, returned_at, arguments.executors)
+    shares = wait_until_busy(directory, indexes, returned_at, arguments)
     print(f"all, after the return: {format_recovery(shares)}")
 
 
@@ -240,7 +252,8 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     campaign = client.start_campaign(fleet_results.create_spec(contents), builds).id
     indexes = (range(start, arguments.agents, GROUP_COUNT) for start in range(GROUP_COUNT))
     groups = [start_agents(directory, group, builds, arguments, stack) for group in indexes]
-    measure_start(local.cluster, campaign, arguments)
+    shares = wait_until_busy(directory, set(range(arguments.agents)), time.monotonic(), arguments)
+    print(f"all, after the start: {format_recovery(shares)}")
     if not all(process.is_alive() for process in groups):
         raise SystemExit("a process of simulated workers has failed")
     if "checks" in arguments.steps:
@@ -263,7 +276,6 @@ if __name__ == "__main__":
     parser.add_argument("--compile-seconds", type=float, default=20)
     parser.add_argument("--transfer-seconds", type=float, default=0, help="add this to each download")
     parser.add_argument("--seconds", type=float, default=30, help="until the pre-empted workers return")
-    parser.add_argument("--start-timeout-s", type=float, default=180, help="for every agent to get a task")
     parser.add_argument("--first-port", type=int, help="of the six servers; by default free ones")
     parser.add_argument("--no-peers", action="store_true", help="no agent serves builds")
     parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
