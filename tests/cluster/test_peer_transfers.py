@@ -200,6 +200,25 @@ def test_worker_with_a_task_precedes_an_earlier_prefetch(monkeypatch):
     assert names == ["first", "busy", "idle"]
 
 
+def test_worker_that_lacks_the_fewest_builds_comes_first(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_WORKER_TRANSFERS", 1)
+    monkeypatch.setattr(tuning, "TRANSFER_SLOT_TIMEOUT_S", 0.05)
+    counts = []
+
+    async def request_leases():
+        build_tracker = tracker.BuildTracker(1)
+
+        async def request_lease(count):
+            request = SourceRequest(f"worker-{count}", None, [], [str(index) * 64 for index in range(count)])
+            await build_tracker.lease_source(request, "127.0.0.1", "worker")
+            counts.append(count)
+
+        await asyncio.gather(*map(request_lease, [4, 5, 3, 1]))
+
+    asyncio.run(request_leases())
+    assert counts == [4, 1, 3, 5]
+
+
 def test_saved_build_is_not_uploaded_again(cluster, monkeypatch, tmp_path):
     uploads = record_calls(monkeypatch, "receive_build")
     (tmp_path / "build").write_bytes(CONTENT)

@@ -10,7 +10,6 @@ import time
 from collections import Counter, OrderedDict
 from contextlib import suppress
 from dataclasses import dataclass, field
-from operator import attrgetter
 from typing import NamedTuple
 
 from forkhunt.cluster.coordinator import tuning
@@ -31,7 +30,11 @@ class _Waiter:
 
 
 class BuildTracker:
-    """Leases are granted in the order of the requests, each for the needed build with the fewest copies."""
+    """Each lease is for the needed build with the fewest copies.
+
+    The worker that lacks the fewest builds comes first. In the order of the requests, a fleet with empty
+    caches would get one build after the other, and no worker could start before the last round.
+    """
 
     def __init__(self, coordinator_count: int):
         self._max_coordinator_lease_count = coordinator_count * tuning.MAX_WORKER_TRANSFERS
@@ -74,7 +77,9 @@ class BuildTracker:
         return waiter.reply.result() if waiter.reply.done() else None
 
     def _grant_leases(self) -> None:
-        for waiter in sorted(self._waiters, key=attrgetter("request.is_prefetch")):
+        for waiter in sorted(
+            self._waiters, key=lambda item: (item.request.is_prefetch, len(item.request.needed))
+        ):
             has_coordinator_slot = self._coordinator_lease_count < self._max_coordinator_lease_count
             if not has_coordinator_slot and not self._idle_workers:
                 return
