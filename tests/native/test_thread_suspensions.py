@@ -42,6 +42,14 @@ def test_thread_is_suspended_after_the_pass_count_for_the_duration(tmp_path, lan
     assert (resumption.name, resumption.time_ms - suspension.time_ms) == ("thread.resume", 40)
 
 
+def test_repeated_suspension_stops_each_further_pass_once(tmp_path, language):
+    cluster = HookedCluster(tmp_path, "race", language)
+    rule = Suspend(nodes=(0,), function=FUNCTIONS[language], pass_count=1, repeat_count=2, duration_ms=2)
+    result = cluster.run(rule, genesis=TWO_CPUS)
+    assert [event.height for event in list_events(result, "thread.suspend")] == [1, 2, 2]
+    assert result.ending == "finished"
+
+
 def test_system_call_is_made_after_the_suspension(tmp_path):
     cluster = HookedCluster(tmp_path, "race", "c")
     rule = Suspend(nodes=(0,), call="writev", pass_count=1, duration_ms=40)
@@ -132,8 +140,9 @@ def test_only_suspensions_find_the_race_and_it_replays(tmp_path, language):
     hit = search_divergence(ThreadStage(unit), unit, 1000)
     goal = DivergenceGoal(simulator, hit.scenario, hit.result, hit.divergence.height)
     Minimizer(goal).minimize()
-    [rule] = goal.scenario.rules
-    assert rule.function == FUNCTIONS[language]
+    # A second suspension can be needed, to keep another node running until the height of the divergence.
+    assert {rule.function for rule in goal.scenario.rules} == {FUNCTIONS[language]}
+    assert len(goal.scenario.rules) <= 2 < len(hit.scenario.rules)
     assert goal.scenario.genesis.cpu_count <= 2
     results = [simulator.run(goal.scenario) for _ in range(100)]
     assert {(result.trace_digest, result.divergences) for result in results} == {

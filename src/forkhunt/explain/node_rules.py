@@ -39,6 +39,7 @@ def format_node_rule(rule: Edit | Observe | Suspend) -> str:
         f"the system call {rule.call}" if rule.call else f"instruction {rule.instruction} of {rule.function}"
     )
     passes = f", after {rule.pass_count} passes" * bool(rule.pass_count)
+    passes += f", and at {rule.repeat_count} further passes" * bool(rule.repeat_count)
     return (
         f"suspend a thread of {format_nodes(rule.nodes)} for {rule.duration_ms} ms before {location}{passes}"
     )

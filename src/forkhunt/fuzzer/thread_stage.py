@@ -28,13 +28,16 @@ from forkhunt.runtimes.native.suspension_sites import Sites, find_sites
 
 # While one thread is suspended, the others need a CPU.
 _CPU_COUNTS: Final = (2, 4, 4)
-_SURVEY_PROBABILITY: Final = 1 / 6
+_SURVEY_PROBABILITY: Final = 1 / 8
 # Beyond this many, a survey is kept only if it has a new function.
 _MIN_SURVEY_COUNT: Final = 24
 _OBSERVED_NODE_COUNT: Final = 3
 # The other threads finish their work at hand, a periodic task runs, or a timeout expires.
 _DURATIONS_MS: Final = (1, ROUND_MS // 25, ROUND_MS // 8, ROUND_MS // 8, ROUND_MS // 3, ROUND_MS)
 _PASS_COUNTS: Final = (0, 0, 0, 0, 1, 1, 2, 3, 5, 8, 13)
+# Repeated suspensions build up a backlog, whose items then follow each other without a gap.
+_REPEAT_COUNTS: Final = (0, 0, 2, 4, 8)
+_CRASH_COUNTS: Final = (0, 0, 1, 2, 3)
 # The first is a wait for a lock, or its release. A daemon without symbols has only these locations.
 _CALLS: Final = (
     *("futex", "fsync", "fdatasync", "write", "writev", "pwrite64", "pread64", "sendmsg", "openat", "close"),
@@ -58,6 +61,7 @@ class _Window(Record, array_like=True):
 
 class _Survey(Record):
     scenario: bytes
+    event_count: int
     windows: tuple[_Window, ...]
 
 
@@ -97,8 +101,7 @@ class ThreadStage:
         self._generator = unit.create_generator("threads", unit.request.options)
         self._random = self._generator.random
         self._scope = sorted((name, build.digest) for name, build in unit.simulator.builds.items())
-        self._surveys: list[tuple[Scenario, _Window]] = []
-        self._survey_count = 0
+        self._surveys: list[tuple[Scenario, _Survey]] = []
         # By function: how many windows have it.
         self._window_counts: Counter[str] = Counter()
         self._is_loaded = False
@@ -115,9 +118,8 @@ class ThreadStage:
 
     def _add_survey(self, survey: _Survey) -> None:
         scenario = decode_scenario(survey.scenario, self._protocol)
-        self._survey_count += 1
+        self._surveys.append((scenario, survey))
         for window in survey.windows:
-            self._surveys.append((scenario, window))
             self._window_counts.update(self._list_names(scenario, window))
 
     def run_iteration(self) -> None:
@@ -126,7 +128,8 @@ class ThreadStage:
             self._is_loaded = True
             for survey in self._unit.corpus.list_records(_Survey, self._scope):
                 self._add_survey(survey)
-        if not self._surveys or self._random.random() < _SURVEY_PROBABILITY:
+        # The first surveys must not be the only scenarios for long.
+        if self._random.random() < max(_SURVEY_PROBABILITY, 1 / (1 + len(self._surveys))):
             self._run_survey()
         else:
             self._run_scenario(self._draw_scenario())
@@ -160,13 +163,13 @@ class ThreadStage:
             if event.name == FUNCTION_EVENT:
                 names[event.node, event.restart_count].add(event.detail)
         if (
-            self._survey_count < _MIN_SURVEY_COUNT
+            len(self._surveys) < _MIN_SURVEY_COUNT
             or set().union(*names.values()) - self._window_counts.keys()
         ):
             windows = (
                 _Window(*key, _encode_bitmap(self._get_table(scenario, key[0]), names[key])) for key in names
             )
-            survey = _Survey(encode_scenario(scenario), tuple(windows))
+            survey = _Survey(encode_scenario(scenario), result.event_count, tuple(windows))
             self._unit.corpus.add_record(self._scope, survey.scenario, survey)
             self._add_survey(survey)
 
@@ -186,13 +189,15 @@ class ThreadStage:
         instruction = random.choice(accesses) if accesses and random.randrange(3) else 0
         return functions[candidates[0]].symbol, instruction
 
-    def _draw_suspension(self, scenario: Scenario, window: _Window) -> Suspend:
+    def _draw_suspension(self, scenario: Scenario, window: _Window, at: Match) -> Suspend:
         random, indexes = self._random, _decode_bitmap(window.bitmap)
+        duration_ms = random.choice(_DURATIONS_MS)
         rule = Suspend(
-            at=_create_start(window.node, window.restart_count),
+            at=at,
             nodes=(window.node,),
-            duration_ms=random.choice(_DURATIONS_MS),
+            duration_ms=duration_ms,
             pass_count=random.choice(_PASS_COUNTS),
+            repeat_count=min(random.choice(_REPEAT_COUNTS), ROUND_MS // duration_ms - 1),
         )
         if not indexes or random.random() < _CALL_PROBABILITY:
             return structs.replace(
@@ -203,33 +208,52 @@ class ThreadStage:
 
     def _add_requests(self, scenario: Scenario, at: Match, node: int) -> Scenario:
         """Send requests as soon as a thread is suspended, so that other threads run meanwhile."""
-        extended = self._generator.requests.add_requests(scenario, at)
-        added = extended.rules[len(scenario.rules) :]
+        added = self._generator.requests.add_requests(scenario, at).rules[len(scenario.rules) :]
         if self._random.random() < tuning.USUAL_PROBABILITY:
             added = tuple(
                 structs.replace(rule, node=node) if isinstance(rule, Submit) else rule for rule in added
             )
-        return structs.replace(extended, rules=(*scenario.rules, *added))
+        return add_rules(scenario, added)
+
+    def _add_suspensions(
+        self, scenario: Scenario, window: _Window, start: Match, *, has_crash: bool
+    ) -> Scenario:
+        random = self._random
+        rules = [
+            self._draw_suspension(scenario, window, start)
+            for _ in range(random.choice((1, 2) if has_crash else (2, 4)))
+        ]
+        scenario, at = add_rules(scenario, rules), Match(senders=start.senders, restarts=start.restarts)
+        if self._generator.requests.has_requests and random.random() < tuning.USUAL_PROBABILITY:
+            scenario = self._add_requests(
+                scenario,
+                structs.replace(at, event=SUSPEND_EVENT, skip=random.randrange(len(rules))),
+                window.node,
+            )
+        if not has_crash:
+            return scenario
+        # The crash keeps what the other threads have done, and the suspended one has not.
+        at = structs.replace(
+            at, event=RESUME_EVENT, skip=random.randint(0, max(rule.repeat_count for rule in rules))
+        )
+        return add_rules(
+            scenario, [generate_disk_fault(random, Crash(at=at, nodes=(window.node,), down_ms=1))]
+        )
 
     def _draw_scenario(self) -> Scenario:
         random = self._random
-        base, _ = random.choice(self._surveys)
+        # Each survey gets about the same share of the work.
+        [(base, survey)] = random.choices(
+            self._surveys, [1 / (1 + item.event_count) for _, item in self._surveys]
+        )
         scenario = structs.replace(base, heights=base.heights + 1)
         if random.random() < tuning.OCCASIONAL_PROBABILITY:
             scenario = structs.replace(scenario, seed=generate_seed(random))
-        # A race is within one node, so one run tries it on each.
-        for window in [window for other, window in self._surveys if other is base]:
-            suspensions = [self._draw_suspension(base, window) for _ in range(random.choice((1, 2, 2, 4)))]
-            scenario = add_rules(scenario, suspensions)
-            at = Match(
-                senders=(window.node,),
-                restarts=window.restart_count,
-                skip=random.randrange(len(suspensions)) // 2,
-            )
-            if self._generator.requests.has_requests and random.random() < tuning.EVEN_PROBABILITY:
-                scenario = self._add_requests(scenario, structs.replace(at, event=SUSPEND_EVENT), window.node)
-            # The crash keeps what the other threads have done, and the suspended one has not.
-            if random.random() < tuning.EVEN_PROBABILITY:
-                crash = Crash(at=structs.replace(at, event=RESUME_EVENT), nodes=(window.node,), down_ms=1)
-                scenario = add_rules(scenario, [generate_disk_fault(random, crash)])
+        # A race is within one node, so one run tries it on each, and again after each of its crashes.
+        for window in survey.windows:
+            start = _create_start(window.node, window.restart_count)
+            crash_count = random.choice(_CRASH_COUNTS)
+            for index in range(crash_count or 1):
+                scenario = self._add_suspensions(scenario, window, start, has_crash=bool(crash_count))
+                start = structs.replace(start, restarts=window.restart_count + index + 1)
         return scenario

@@ -203,13 +203,15 @@ class Edit(NodeRule, kw_only=True):
 class Suspend(NodeRule, kw_only=True):
     """Suspends one thread before the system call `call`, or else before an `instruction` of `function`.
 
-    It first lets threads pass `pass_count` times. `instruction` is an index, modulo the function's length.
+    It first lets threads pass `pass_count` times, and afterwards suspends `repeat_count` further passes.
+    `instruction` is an index, modulo the function's length.
     """
 
     function: Name | None = None
     instruction: Count = 0
     call: Name | None = None
     pass_count: Annotated[int, Meta(ge=0, le=10_000)] = 0
+    repeat_count: Annotated[int, Meta(ge=0, le=1000)] = 0
 
 
 class Observe(NodeRule, kw_only=True):

@@ -35,6 +35,9 @@ def _simplify_node_rule(rule: Rule) -> Iterator[Rule]:
         if rule.receivers is not None and len(rule.receivers) > 1:
             yield from (structs.replace(rule, receivers=(node,)) for node in rule.receivers)
     if isinstance(rule, Suspend):
+        if rule.repeat_count:
+            yield structs.replace(rule, repeat_count=0)
+            yield structs.replace(rule, repeat_count=rule.repeat_count // 2)
         if rule.pass_count:
             yield structs.replace(rule, pass_count=0)
         # The entry of a function is the same location in every release.

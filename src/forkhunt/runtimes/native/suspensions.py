@@ -11,7 +11,6 @@ from forkhunt.runtimes.native.breakpoints import INT3
 from forkhunt.runtimes.native.call_names import CALL_NUMBERS
 from forkhunt.runtimes.native.functions import FunctionTable, can_have_hook
 from forkhunt.runtimes.native.process import Process
-from forkhunt.runtimes.native.scheduler import Thread
 from forkhunt.runtimes.work_clock import charge_work
 
 # Go's runtime, and the code around its allocator's spin locks, whose waiters count their iterations.
@@ -39,15 +38,35 @@ def _find_locations(rule: Suspend, table: FunctionTable) -> dict[int, str]:
     return locations
 
 
+class _Resumption:
+    """Holds the current thread of `process`, which no list of its scheduler has meanwhile."""
+
+    def __init__(self, process: Process, detail: str, add_event: EventSink) -> None:
+        self._process, self._thread = process, process.scheduler.current
+        self._detail, self._add_event = detail, add_event
+
+    def schedule(self, duration_ns: int) -> None:
+        scheduler = self._process.scheduler
+        scheduler.deadlines[self._resume_thread] = scheduler.get_time() + duration_ns
+        self._process.resumptions.append(self._resume_thread)
+        self._add_event(SUSPEND_EVENT, self._detail)
+
+    def _resume_thread(self) -> None:
+        del self._process.scheduler.deadlines[self._resume_thread]
+        self._process.resumptions.remove(self._resume_thread)
+        self._add_event(RESUME_EVENT, self._detail)
+        self._process.scheduler.runnable.append(self._thread)
+
+
 class Suspension:
-    """Waits for the thread that `rule` selects, and keeps it from running for `duration_ns`."""
+    """Waits for each thread that `rule` selects, and keeps it from running for `duration_ns`."""
 
     def __init__(self, rule: Suspend, duration_ns: int, process: Process, add_event: EventSink) -> None:
         self._rule, self._duration_ns, self._process, self._add_event = rule, duration_ns, process, add_event
-        self._remaining_count = rule.pass_count
+        self._hit_count = 0
         self._locations: dict[int, str] = {}
-        self._thread: Thread | None = None
-        self._detail = ""
+        # These threads meet the location again when they resume.
+        self._suspended_ids: set[int] = set()
 
     def arm(self) -> None:
         """Start to wait."""
@@ -59,28 +78,27 @@ class Suspension:
             hooks.add(self._locations, self._handle_hit, is_first=True)
 
     def _handle_hit(self) -> bool:
-        self._remaining_count -= 1
-        if self._remaining_count >= 0:
+        process, rule, scheduler = self._process, self._rule, self._process.scheduler
+        if scheduler.current.id in self._suspended_ids:
+            self._suspended_ids.remove(scheduler.current.id)
             return False
-        process, scheduler = self._process, self._process.scheduler
-        if self._rule.call is None:
-            location = self._locations[process.get_hooks().get_address()]
-            process.get_hooks().remove(self._locations, self._handle_hit)
-        else:
-            location = self._rule.call
-            process.call_hooks[CALL_NUMBERS[self._rule.call]].remove(self._handle_hit)
-        self._thread, self._detail = scheduler.current, f"{location}: thread {scheduler.current.id}"
-        scheduler.deadlines[self._resume_thread] = scheduler.get_time() + self._duration_ns
-        process.resumptions.append(self._resume_thread)
-        self._add_event(SUSPEND_EVENT, self._detail)
+        self._hit_count += 1
+        if self._hit_count <= rule.pass_count:
+            return False
+        location = rule.call or self._locations[process.get_hooks().get_address()]
+        if self._hit_count > rule.pass_count + rule.repeat_count:
+            self._disarm()
+        self._suspended_ids.add(scheduler.current.id)
+        _Resumption(process, f"{location}: thread {scheduler.current.id}", self._add_event).schedule(
+            self._duration_ns
+        )
         return True
 
-    def _resume_thread(self) -> None:
-        scheduler = self._process.scheduler
-        del scheduler.deadlines[self._resume_thread]
-        self._process.resumptions.remove(self._resume_thread)
-        self._add_event(RESUME_EVENT, self._detail)
-        scheduler.runnable += filter(None, [self._thread])
+    def _disarm(self) -> None:
+        if self._rule.call is None:
+            self._process.get_hooks().remove(self._locations, self._handle_hit)
+        else:
+            self._process.call_hooks[CALL_NUMBERS[self._rule.call]].remove(self._handle_hit)
 
 
 class FunctionObserver:
