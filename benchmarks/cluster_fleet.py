@@ -257,7 +257,9 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     process_count = math.ceil(arguments.agents / AGENTS_PER_PROCESS)
     for start in range(process_count):
         indexes = range(start, arguments.agents, process_count)
-        process = multiprocessing.Process(target=run_agents, args=(directory, indexes, originals, arguments))
+        # The workers of an aged campaign have had its builds for hours.
+        agent_arguments = directory, indexes, originals, arguments, arguments.hours > 0
+        process = multiprocessing.Process(target=run_agents, args=agent_arguments)
         process.start()
         stack.callback(process.kill)
     measure_start(cluster, campaign, arguments)

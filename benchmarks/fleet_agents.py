@@ -119,8 +119,14 @@ class LinkingStore(BlobStore):
 
 
 def run_agents(
-    directory: Path, indexes: range, originals: dict[str, Path], arguments: argparse.Namespace
+    directory: Path,
+    indexes: range,
+    originals: dict[str, Path],
+    arguments: argparse.Namespace,
+    has_builds: bool = False,
 ) -> None:
+    """With `has_builds`, each agent's cache starts with `originals`."""
+
     async def run_all(output: BinaryIO) -> None:
         cluster = Cluster(directory)
         tls = cluster.create_tls_context("worker", is_server=True)
@@ -134,6 +140,8 @@ def run_agents(
                 cache_directory = directory / "agents" / str(index)
                 link = await stack.enter_async_context(open_link(cluster, name))
                 store = LinkingStore(cache_directory / "builds", originals, arguments.transfer_seconds)
+                for digest, path in originals.items() if has_builds else ():
+                    (cache_directory / "builds" / digest).hardlink_to(path)
                 listener = socket.create_server(("127.0.0.1", 0))
                 port = None if arguments.no_peers else listener.getsockname()[1]
                 builds = WorkerBuilds(name, link, session, store, port)
