@@ -255,6 +255,33 @@ def test_hits_that_an_earlier_release_omitted_need_one_waiver_for_all_builds():
     assert (verdict.verdict, verdict.waivers, verdict.dropped_hit_count) == ("clean", [waiver], omitted_count)
 
 
+@pytest.mark.parametrize(("executor_count", "has_units"), [(8, False), (500, True)])
+def test_large_fleet_searches_while_the_rechecks_of_new_builds_run(executor_count, has_units):
+    releases = Releases()
+    releases.search_release(0)
+    releases.start_campaign(create_release_spec(1, scenario_limit=None))
+    kinds = {
+        tasks.get_kind(item.task) for item in releases.poll_tasks(WORKER, executor_count, executor_count)
+    }
+    assert kinds == ({"recheck", "explore"} if has_units else {"recheck"})
+
+
+def test_samples_that_find_nothing_new_stop_growing_the_state(monkeypatch):
+    monkeypatch.setattr(tuning, "MIN_SAMPLES_PER_CLASS", 1000)
+    monkeypatch.setattr(tuning, "ANALYSIS_SHARE", 1.0)
+    sizes = []
+    for unit_count in (100, 200):
+        releases = Releases()
+        campaign = releases.search_release(
+            0, *(create_outcome(f"{unit}.", a=1) for unit in range(unit_count))
+        )
+        builds = releases.state.builds[releases.state.campaigns[campaign].build_set]
+        assert builds.consecutive_duplicate_counts["a"] == unit_count
+        known_count = sum(releases.state.get_snapshot(builds.id).lengths.values())
+        sizes.append((known_count, len(releases.state.added_ids), len(builds.task_hits)))
+    assert sizes[0] == sizes[1]
+
+
 def test_size_of_a_result_does_not_depend_on_the_hits_of_full_classes():
     limits = tasks.ResultLimits(full_classes=(tasks.hash_hit_class("bug", "a"), tasks.UNCLASSIFIED))
     observations = Observations(hit_scenarios=(b"x",))
