@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from string import Template
 from typing import Annotated, Final, Literal, NamedTuple
 
-from msgspec import Meta
+from msgspec import Meta, structs
 
 from forkhunt.model.documents import FieldError, KeyPath
 from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX, REQUEST_PREFIX
@@ -87,6 +87,11 @@ class LogPatterns(Record):
     evidence: str | None = None
     events: dict[Annotated[str, Meta(pattern=r"^[a-z0-9_]{1,40}$")], str] = {}
     filter: LogFilter | None = None
+
+    def list_patterns(self) -> list[str]:
+        """Return every regular expression."""
+        values = (*structs.astuple(self), *self.votes, *self.events.values())
+        return [value for value in values if isinstance(value, str)]
 
     def get_event_patterns(self) -> dict[str, str]:
         """Return the pattern of each event by name: `events`, and the votes."""

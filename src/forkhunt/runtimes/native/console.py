@@ -1,7 +1,7 @@
 """A node's standard output and error: reports become records, and the rest is its log."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Final
 
@@ -12,6 +12,7 @@ from forkhunt.model.failures import FATAL_LINE, LOGGED_FAILURE
 from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.runtimes.native.errors import ClientError, LimitError
 from forkhunt.runtimes.native.linux.streams import Sink
+from forkhunt.runtimes.native.literals import find_required_literals
 from forkhunt.runtimes.native.outbox import Outbox
 
 _LOG_CAPACITY: Final = 1 << 16
@@ -40,8 +41,16 @@ class Console:
         self._applied_pattern = None if applied is None else re.compile(applied.encode())
         self.on_applied: Callable[[], None] = lambda: None
         self._log = bytearray()
+        # A line without one of these is only logged. With None, every line is matched.
+        self._literals: list[bytes] | None = None
         # How much of the log's end the current step wrote.
         self.step_log_size = 0
+
+    def select_patterns(self, patterns: Iterable[str]) -> None:
+        """Match only the lines that one of `patterns` can match. They must cover `parse_report`."""
+        self._literals = sorted(
+            {literal for pattern in patterns for literal in find_required_literals(pattern)}
+        )
 
     def create_sinks(self) -> tuple[Sink, Sink]:
         """Return the standard output and the standard error of a new process."""
@@ -51,6 +60,14 @@ class Console:
         return partial(self._split_lines, bytearray()), write_error
 
     def _split_lines(self, partial_line: bytearray, data: bytes) -> None:
+        # Most writes are one whole line.
+        if self._literals is not None and not partial_line and data.endswith(b"\n"):
+            for literal in self._literals:
+                if literal in data:
+                    break
+            else:
+                self.append_log(data)
+                return
         *lines, rest = data.split(b"\n")
         for line in lines:
             self._take_line(bytes(partial_line) + line)

@@ -11,6 +11,7 @@ from forkhunt.model.scenario import EPOCH_MS
 from forkhunt.runtimes.cpu_limit import MARGIN_FACTOR
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
+from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError, LimitError, UnsupportedError
 from forkhunt.runtimes.native.events import EventMatcher
 from forkhunt.runtimes.native.frames import FramedTransport
@@ -175,6 +176,9 @@ class NativeNode:
             self._outbox.events = EventMatcher(
                 self._daemon.log_patterns.get_event_patterns(), launch.triggers
             )
+        if isinstance(self._daemon, DescribedDaemon):
+            trigger_patterns = (trigger.log for trigger in launch.triggers if trigger.log is not None)
+            self.console.select_patterns((*self._daemon.log_patterns.list_patterns(), *trigger_patterns))
         # Separate from the scheduler's generator, so that a draw from one does not shift the other.
         random = Random(2 * self._seed + 1)
         system_files = create_system_files(self._image, random.randbytes)
