@@ -1,0 +1,69 @@
+"""The step cache keeps a node's hooks, edits and suspended threads, and a work unit stays repeatable."""
+
+import pytest
+from hooked_programs import HookedCluster
+from msgspec import structs
+from test_message_edits import create_cluster, create_edit
+from test_thread_suspensions import FUNCTIONS, TWO_CPUS, DivergenceGoal
+
+from forkhunt.engine.local import LocalEngine
+from forkhunt.model.scenario import Crash, Match, Pause, Suspend, add_rules
+from forkhunt.model.work import ExploreRequest
+from forkhunt.runtimes.step_cache import StepCache, cache_steps
+from forkhunt.triage.minimize.minimizer import Minimizer
+
+
+def check_branches(cluster, rule, **fields):
+    """Branch from a run with `rule` at several times, each from a snapshot."""
+    result = cluster.run(rule, **fields)
+    simulator, parent, cache = cluster.simulator, cluster.scenario, StepCache(1 << 30)
+    cache.get_save_interval = lambda _: 0.0
+    times_ms = sorted({event.time_ms + 1 for event in result.events})[:4]
+    branches = [add_rules(parent, [Pause(at=Match(time_ms=time_ms), nodes=(0, 3))]) for time_ms in times_ms]
+    for scenario in parent, *branches:
+        with cache_steps(cache):
+            cached_result = simulator.run(scenario)
+        assert cached_result == simulator.run(scenario)
+    assert cache.statistics.error_count == 0
+    assert cache.statistics.restore_count >= len(branches) > 0
+    cache.clear()
+
+
+@pytest.mark.parametrize("language", ["c", "go"])
+def test_edit_continues_from_a_snapshot(tmp_path, language):
+    check_branches(create_cluster(tmp_path, language), create_edit("index", "add", 1))
+
+
+@pytest.mark.parametrize("language", FUNCTIONS)
+def test_suspended_thread_continues_from_a_snapshot(tmp_path, language):
+    rule = Suspend(nodes=(0,), function=FUNCTIONS[language], pass_count=2, duration_ms=40)
+    check_branches(HookedCluster(tmp_path, "race", language), rule, genesis=TWO_CPUS)
+
+
+def test_unit_with_coverage_is_equal_without_a_cache_and_with_a_warm_one(tmp_path):
+    cluster = create_cluster(tmp_path)
+    options = cluster.campaign.search
+    request = ExploreRequest(1, 1 << 40, scenario_limit=30, options=options, coverage_share=1.0, campaign="a")
+    engine = LocalEngine(cluster.simulator)
+    corpus = engine.explore(request).corpus
+    request = structs.replace(request, seed=2, corpus=corpus)
+    results = [engine.explore(request) for _ in range(2)]
+    assert engine.step_cache.statistics.cached_ticks > 0
+    engine.step_cache.disable()
+    assert results == [engine.explore(request)] * 2
+
+
+def test_minimizer_first_removes_late_rules_and_keeps_the_cluster(tmp_path):
+    cluster, scenarios = create_cluster(tmp_path), []
+    late, early = (Crash(at=Match(time_ms=time_ms), nodes=(0,), down_ms=1) for time_ms in (20, 5))
+    result = cluster.run(late, early)
+    assert result.fired_rules == {0, 1}
+
+    class RejectingGoal(DivergenceGoal):
+        def adopt_scenario(self, scenario):
+            scenarios.append(scenario)
+            return False
+
+    Minimizer(RejectingGoal(cluster.simulator, cluster.scenario, result, 3)).minimize()
+    expected = [structs.replace(cluster.scenario, rules=rules) for rules in ((), (early,), (late,))]
+    assert scenarios[:3] == expected
