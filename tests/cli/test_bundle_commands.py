@@ -4,6 +4,7 @@ import dataclasses
 import json
 import signal
 import tempfile
+import threading
 import zipfile
 from collections.abc import Callable
 from contextlib import suppress
@@ -22,11 +23,12 @@ from forkhunt.files.bundle import Bundle, read_bundle, write_bundle
 from forkhunt.model import abi
 from forkhunt.model.build import Build, compute_file_digest
 from forkhunt.model.finding import Report
-from forkhunt.model.fixes import FixResult
+from forkhunt.model.fixes import FixReason, FixResult
 from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.protocols.raft.plugin import Raft
 from forkhunt.triage.replay import opened_bundle
+from forkhunt.triage.verification.trials import TrialResult, TrialRunner
 
 SCENARIO = """\
 version = 1
@@ -178,7 +180,7 @@ def test_invalid_options_of_a_fix_test_are_named(run_json, simulated, options, e
 def test_direct_result_precedes_a_test_that_times_out(simulated, monkeypatch, capsys):
     outputs = []
 
-    def wait_forever(*_):
+    def wait_forever(*_, **__):
         outputs.append(capsys.readouterr().out)
         signal.pause()
 
@@ -188,6 +190,34 @@ def test_direct_result_precedes_a_test_that_times_out(simulated, monkeypatch, ca
     assert run_command(arguments.split()) == 125
     assert "Reproduced in 0 of 1 replays." in outputs[0]
     assert "Inconclusive: the test did not finish within 5s." in capsys.readouterr().out
+
+
+def test_long_replay_of_a_stored_scenario_shows_progress(simulated, monkeypatch, capsys):
+    has_printed = threading.Event()
+
+    def print_progress(text):
+        if "bindings of a stored scenario: 1" in text:
+            has_printed.set()
+
+    def wait_for_progress(*_):
+        assert has_printed.wait(60)
+        return TrialResult((FixReason("same_cause"),))
+
+    monkeypatch.setattr("forkhunt.cli.replay._PROGRESS_INTERVAL_S", 0.01)
+    monkeypatch.setattr("forkhunt.cli.replay.print_progress", print_progress)
+    monkeypatch.setattr(TrialRunner, "replay_run", wait_for_progress)
+    Path("right.wasm").write_bytes(create_stub(0xAA))
+    assert (
+        run_command(["replay", "a.bundle", "--builds", "campaign.toml", "--expect", "fixed", "--jobs", "1"])
+        == 1
+    )
+
+
+def test_stored_scenarios_replay_in_other_processes(run_json, simulated, monkeypatch):
+    monkeypatch.setattr("forkhunt.triage.verification.replay._SLOW_RUN_WORK", 0)
+    monkeypatch.setattr(TrialRunner, "replay_run", lambda *_: pytest.fail("the first process replayed"))
+    Path("right.wasm").write_bytes(create_stub(0xAA))
+    assert run_json("replay a.bundle --builds campaign.toml --jobs 2")["fix"] == "fixed"
 
 
 def test_timeout_that_a_callback_loses_gives_no_fix(run_json, simulated, monkeypatch):

@@ -1,8 +1,9 @@
 """`forkhunt replay`: run a bundle's scenario again, on its own builds or on others."""
 
 import signal
+import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from enum import StrEnum
 from pathlib import Path
@@ -32,8 +33,11 @@ if TYPE_CHECKING:
 # Those of `git bisect run`: good, bad, and skip.
 _EXIT_CODES: Final[dict[FixStatus, int]] = {"fixed": 0, "reproduces": 1, "inconclusive": 125}
 _PROGRESS_INTERVAL_S: Final = 5.0
+_OTHER_STEPS_NAME: Final = "comparing the old and the new builds"
 _TRIAL_NAMES: Final = {
-    "recorded": "comparing the old and the new builds",
+    "replay": "bindings of a stored scenario",
+    "values": "bindings of a stored scenario",
+    "recorded": "runs of the old and the new builds",
     "timing": "runs with other timing",
     "masked": "variants on the old builds",
     "search": "variants on the new builds",
@@ -75,23 +79,43 @@ def _limit_duration(timeout_s: float | None) -> Iterator[None]:
         raise _Timeout
 
 
+@contextmanager
+def _show_progress() -> Iterator[Callable[["Trial | None"], None]]:
+    """Yield a function that sets the current trial. A thread prints it, since one trial can take minutes."""
+    start_s, has_ended, status = time.monotonic(), threading.Event(), _OTHER_STEPS_NAME
+
+    def set_trial(trial: "Trial | None") -> None:
+        nonlocal status
+        status = f"{_TRIAL_NAMES[trial.kind]}: {trial.number + 1:,}" if trial else _OTHER_STEPS_NAME
+
+    def print_status() -> None:
+        # Otherwise this thread could take the signal that must interrupt a wait of the main one.
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        while not has_ended.wait(_PROGRESS_INTERVAL_S):
+            print_progress(f"{time.monotonic() - start_s:.0f} s: {status}")
+
+    (thread := threading.Thread(target=print_status, daemon=True)).start()
+    try:
+        yield set_trial
+    finally:
+        has_ended.set()
+        thread.join()
+
+
 def _verify_with_progress(
-    bundle: Bundle, builds: Mapping[str, Build], culprit: str | None, job_count: int, timeout_s: float | None
+    bundle: Bundle,
+    builds: Mapping[str, Build],
+    culprit: str | None,
+    job_count: int,
+    timeout_s: float | None,
+    replay_work: int,
 ) -> FixResult:
     from forkhunt.triage.verification.replay import verify_bundle
 
-    start_s = printed_s = time.monotonic()
-
-    def print_trial(trial: "Trial") -> None:
-        nonlocal printed_s
-        if time.monotonic() >= printed_s + _PROGRESS_INTERVAL_S:
-            printed_s = time.monotonic()
-            print_progress(f"{printed_s - start_s:.0f} s: {_TRIAL_NAMES[trial.kind]}: {trial.number + 1:,}")
-
     print_progress("Testing whether the bug is fixed, or has only moved.")
     try:
-        with _limit_duration(timeout_s):
-            return verify_bundle(bundle, builds, culprit, job_count, print_trial)
+        with _show_progress() as set_trial, _limit_duration(timeout_s):
+            return verify_bundle(bundle, builds, culprit, job_count, set_trial, replay_work)
     except _Timeout:
         fields = (("timeout", format_duration(timeout_s or 0)),)
         return FixResult("inconclusive", (FixReason("timeout", fields=fields),))
@@ -200,7 +224,7 @@ def run_replay(
             tracer.print_outcome(output, lines)
         if needs_test:
             fix = _verify_with_progress(
-                opened.bundle, builds, culprit, job_count or get_core_count(), timeout_s
+                opened.bundle, builds, culprit, job_count or get_core_count(), timeout_s, replay.work
             )
             (fix_output, lines), status = describe_fix(fix), fix.status
             output |= fix_output

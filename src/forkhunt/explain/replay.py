@@ -28,7 +28,7 @@ def format_report_message(scenario: Scenario, result: RunResult, report: Report)
 
 def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any], list[str]]:
     """Return the JSON object (docs/commands.md) and the lines for `replay`."""
-    result, replay_count, reproduced_count, is_own_builds = replay
+    result, replay_count, reproduced_count, is_own_builds, _ = replay
     output = convert_result(
         result, result.get_divergence(opened.reproduction.height) if opened.reproduction else None
     )

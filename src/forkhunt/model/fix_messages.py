@@ -25,7 +25,7 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
     "missed_nodes": "the run no longer gets as far on the nodes {nodes}",
     "missed_rules": "the rules with the indexes {rules} fire only on the old builds",
     "missed_transactions": "{clients} accepts none of the transactions that the old build accepted",
-    "missed_request": "only the old builds have the event {event}, so a request or its check no longer works",
+    "missed_request": "only the old builds have the event {event}, so a rule or a check no longer works",
     "missed_votes": "no log line of {clients} matches the pattern that showed the violation",
     "missed_values": "these builds do not report the value that differed at height {height}",
     "log_failure": "only `log.failure` showed the bug, and a release can reword that line",
@@ -41,6 +41,7 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
         "{clients} still has a condition that the bug needed, and no run of the new builds gave it the "
         "result that it had in the old run"
     ),
+    "step_error": "with seed = {seed}, a variant ends with an error that blames no client",
     "unverified_successor": "without the builds that keep the bug, {clients} is inconclusive ({codes})",
     "timeout": "the test did not finish within {timeout}",
 }

@@ -12,7 +12,7 @@ FixReasonCode = Literal[
     "no_successor", "shadow_dispute", "substitution", "missing_sanitizer", "missed_nodes", "tie",
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
     "timeout", "repeated_output", "same_symptom", "missed_request", "unverified_successor",
-    "ambiguous_hits", "untested_trigger",
+    "ambiguous_hits", "untested_trigger", "step_error",
 ]  # fmt: skip
 # Only stored results have "same_events".
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]

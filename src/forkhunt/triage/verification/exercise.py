@@ -13,6 +13,7 @@ import numpy as np
 from forkhunt.model import abi
 from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX
 from forkhunt.model.fixes import FixReason
+from forkhunt.model.node_rules import list_effects
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Crash, Scenario
@@ -90,7 +91,7 @@ def _has_votes(old: OldHit, violation: Violation, new: ObservedRun) -> bool:
 
 
 def _find_missed_request(old: OldHit, new: ObservedRun) -> str | None:
-    """Return an event that only `old` has: the reply to a rule's request, or the check of its lost write."""
+    """Return an event that only `old` has: a rule's reply or effect, or the check of its lost write."""
     requests = filter(None, map(get_request, old.scenario.rules))
     replies = {REPLY_PREFIX + request.request for request in requests}
     has_loss = isinstance(old.evidence, Violation) and old.evidence.rule == LOST_WRITE
@@ -100,7 +101,8 @@ def _find_missed_request(old: OldHit, new: ObservedRun) -> str | None:
         if event.name in replies or (has_loss and event.name.startswith(CHECK_PREFIX))
     }
     # A missing reply explains a missing check, and sorts after it.
-    return max(names - {event.name for event in new.result.events}, default=None)
+    missed = names - {event.name for event in new.result.events}
+    return max(missed | (list_effects(old.result.events) - list_effects(new.result.events)), default=None)
 
 
 def _list_expected_heights(protocol: Protocol, old: OldHit) -> dict[int, int]:

@@ -37,25 +37,32 @@ def _run_trial(arguments: tuple[str, _Builds, _Builds, VerifyRequest], trial: Tr
     ):
         result = runner.run_trial(trial)
         builder.sink.finish()
-        problems = result.problems or problem_filter.list_problems(runner.forms[trial.form_index].scenario)
-    return result._replace(problems=tuple(problems))
+        if result.problems or not runner.forms:
+            return result
+        return result._replace(problems=tuple(problem_filter.list_problems(runner.forms[0].scenario)))
 
 
 class TrialPool:
-    """Maps trials on up to `process_count` processes. `on_result` gets each trial that the caller takes."""
+    """Maps trials on up to `process_count` processes.
+
+    `on_trial` gets each trial that the caller waits for, and None after each series. With `has_slow_trials`,
+    the processes start at once.
+    """
 
     def __init__(
         self,
         runner: TrialRunner,
         old_builds: Mapping[str, Build],
         process_count: int,
-        on_result: Callable[[Trial], None],
+        on_trial: Callable[[Trial | None], None],
+        *,
+        has_slow_trials: bool = False,
     ) -> None:
         simulator = runner.comparison.simulator
         builds = tuple(old_builds.items()), tuple(simulator.builds.items())
         self._arguments = simulator.protocol.name, *builds, runner.request
-        self._runner, self._process_count, self._on_result = runner, process_count, on_result
-        self._serial_end_s = time.monotonic() + _SERIAL_DURATION_S
+        self._runner, self._process_count, self._on_trial = runner, process_count, on_trial
+        self._serial_end_s = time.monotonic() + _SERIAL_DURATION_S * (not has_slow_trials)
         self._other_children = set(multiprocessing.active_children())
         # Only the parent handles Ctrl-C. A fork would copy the sandboxes of native builds.
         self._executor = ProcessPoolExecutor(
@@ -73,13 +80,17 @@ class TrialPool:
 
     def map_trials(self, trials: Iterable[Trial]) -> Iterator[TrialResult]:
         """Yield the result of each of `trials`, in order."""
-        remaining = iter(trials)
+        try:
+            yield from self._run_trials(iter(trials))
+        finally:
+            self._on_trial(None)
+
+    def _run_trials(self, remaining: Iterator[Trial]) -> Iterator[TrialResult]:
         while self._process_count == 1 or time.monotonic() < self._serial_end_s:
             if (trial := next(remaining, None)) is None:
                 return
-            result = self._runner.run_trial(trial)
-            self._on_result(trial)
-            yield result
+            self._on_trial(trial)
+            yield self._runner.run_trial(trial)
         pending: deque[tuple[Trial, Future[TrialResult]]] = deque()
         try:
             while True:
@@ -88,9 +99,8 @@ class TrialPool:
                 if not pending:
                     return
                 trial, future = pending.popleft()
-                result = future.result()
-                self._on_result(trial)
-                yield result
+                self._on_trial(trial)
+                yield future.result()
         finally:
             for _, future in pending:
                 future.cancel()

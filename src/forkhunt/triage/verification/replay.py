@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from functools import partial
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from forkhunt.files.bundle import Bundle
 from forkhunt.files.plugins import load_protocol
@@ -11,6 +11,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.fixes import FixResult, FixTarget
 from forkhunt.model.work import VerifyRequest
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -25,14 +26,18 @@ from forkhunt.triage.verification.parallel import TrialPool
 from forkhunt.triage.verification.trials import Trial, TrialRunner
 from forkhunt.triage.verification.verifier import verify_fix
 
+# A test has over 100 runs, so from here on it takes longer than the start of more processes.
+_SLOW_RUN_WORK: Final = WORK_PER_SECOND // 4
+
 
 class Replay(NamedTuple):
-    """`result` is that of the first replay."""
+    """`result` is that of the first replay, and `work` that of an average one."""
 
     result: RunResult
     replay_count: int
     reproduced_count: int
     is_own_builds: bool
+    work: int = 0
 
 
 def bind_bundle(opened: OpenBundle, builds: Mapping[str, Build]) -> OpenBundle:
@@ -51,15 +56,20 @@ def verify_bundle(
     builds: Mapping[str, Build],
     culprit: str | None,
     process_count: int,
-    on_trial: Callable[[Trial], None],
+    on_trial: Callable[[Trial | None], None],
+    replay_work: int = 0,
 ) -> FixResult:
-    """Test, as the gate does, whether `builds` fix the item of `bundle`. `on_trial` shows the progress."""
+    """Test, as the gate does, whether `builds` fix the item of `bundle`.
+
+    `on_trial` is as in `TrialPool`. `replay_work` is the work of one run of the bundle's scenario.
+    """
     forms = tuple(filter(None, (bundle.minimized, bundle.original)))
     request = VerifyRequest(FixTarget(bundle.cause, forms[:1], forms[1:], bundle.report, culprit))
     simulator = create_simulator(load_protocol(bundle.protocol), builds)
     runner = TrialRunner(simulator, bundle.builds, request)
+    is_slow = replay_work >= _SLOW_RUN_WORK
     with (
-        closing(TrialPool(runner, bundle.builds, process_count, on_trial)) as pool,
+        closing(TrialPool(runner, bundle.builds, process_count, on_trial, has_slow_trials=is_slow)) as pool,
         observe_task(simulator, earlier_causes=runner.causes) as builder,
     ):
         return verify_fix(runner, builder, pool.map_trials, has_locations=True)
@@ -80,12 +90,14 @@ def replay_bundle(
     def accepts_timeout(result: RunResult) -> bool:
         return not is_own_builds or opened.reproduction is None or is_reproduced(result, opened.reproduction)
 
+    budget = WorkBudget(0)
     results = [
         CPU_LIMIT.run_with_margin(partial(run, on_step=None if index else on_step), accepts_timeout)
         for index in range(replay_count)
     ]
+    work = budget.spent // replay_count
     reproduced_count = _count_reproduced(simulator, opened, results, is_own_builds)
-    return Replay(results[0], replay_count, reproduced_count, is_own_builds)
+    return Replay(results[0], replay_count, reproduced_count, is_own_builds, work)
 
 
 def can_be_other_bug(opened: OpenBundle, replay: Replay) -> bool:

@@ -13,10 +13,11 @@ from forkhunt.model.build import Build
 from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Reproduction
-from forkhunt.model.fixes import FixReason, RecordedRun, get_recorded_run, list_recorded_runs
+from forkhunt.model.fixes import FixReason, get_recorded_run, list_recorded_runs
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.work import VerifyRequest
 from forkhunt.observers.constants import load_dictionary
+from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.work_clock import WorkBudget, exclude_work
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -42,9 +43,12 @@ class Trial(NamedTuple):
     A "search" variant runs on the new builds. The others run on the old builds and, if they show the item
     there, on the new ones: "recorded" is the form itself, "timing" only shifts its timing, and "masked" is
     any variant whose hit the item's mask removes.
+
+    A "replay" is the binding `number` of the stored scenario at `form_index` of `TrialRunner.runs`, on the
+    new builds. With "values", only the recorded values of a finding count there, which set `is_hit`.
     """
 
-    kind: Literal["search", "recorded", "timing", "masked"]
+    kind: Literal["replay", "values", "search", "recorded", "timing", "masked"]
     form_index: int
     number: int = 0
 
@@ -52,7 +56,8 @@ class Trial(NamedTuple):
 class TrialResult(NamedTuple):
     """`problems` contradict a fix. If the old builds show the item, the new ones lack `missed_inputs`.
 
-    `has_same_events` is as in exercise.py, and `is_saturated` as in problems.py.
+    `has_same_events` is as in exercise.py, and `is_saturated` as in problems.py. `error` is why the
+    trial has no result.
     """
 
     problems: tuple[FixReason, ...] = ()
@@ -61,6 +66,15 @@ class TrialResult(NamedTuple):
     has_same_events: bool = False
     is_saturated: bool = False
     work: int = 0
+    error: str | None = None
+
+
+class _BoundRun(NamedTuple):
+    """A stored `scenario`, its `variants` in the new names, and a `simulator` with its inputs."""
+
+    simulator: Simulator
+    scenario: Scenario
+    variants: list[tuple[Scenario, Binding]]
 
 
 class _Cluster(NamedTuple):
@@ -124,6 +138,7 @@ class TrialRunner:
         cause = None if target.report else target.cause
         self.causes = list(dict.fromkeys(_bind_cause(cause, binding) for binding in bindings if cause))
         self._parents: dict[int, list[Scenario]] = {}
+        self._bound_runs: dict[int, _BoundRun] = {}
         self._filter: ProblemFilter | None = None
 
     @contextmanager
@@ -140,33 +155,28 @@ class TrialRunner:
             self._parents[form_index] = list(self._bind_variant(form_index, self.forms[form_index].scenario))
         return self._parents[form_index]
 
-    def replay_run(self, run: RecordedRun) -> list[FixReason]:
-        """Run a stored scenario with each new build in each role, until a run has problems."""
+    def count_replays(self, run_index: int) -> int:
+        """Return how many bindings give each new build each role in the stored scenario at `run_index`."""
+        return len(self._bind_run(run_index).variants)
+
+    def replay_run(self, trial: Trial) -> TrialResult:
+        """Run a stored scenario under one binding."""
         assert self._filter is not None
-        lineage, is_minimized = self.comparison.lineage, run in self.minimized_runs
-        simulator, scenario = apply_recorded_inputs(self.comparison.simulator, run, has_other_builds=True)
-        form = next((form for form in self.forms if form.run == run), None)
-        problems: list[FixReason] = []
-        bindings = self._bindings
-        variants = bind_scenario(simulator, lineage.old_digests, scenario, bindings) if bindings else {}
-        others = bind_all_roles(simulator, lineage.old_digests, lineage, scenario)
-        reproduction, remaining = self._reproductions.get(run), iter((variants | others | variants).items())
-        for variant, binding in remaining:
+        run = self.runs[trial.form_index]
+        simulator, scenario, variants = self._bind_run(trial.form_index)
+        (variant, binding), reproduction = variants[trial.number], self._reproductions.get(run)
+        if trial.kind == "replay":
             self._filter.builder.sink.start_submitted_scenario()
-            result = simulator.run(variant)
-            if reproduction and self._add_recorded_hit(reproduction, binding, variant, result):
-                return self._filter.list_problems(variant)
-            problems += self._filter.check_run(simulator, variant, result, is_strict=is_minimized)
-            if not problems and form and form.is_shown_by(simulator, variant, scenario, result):
-                problems.append(self._describe_recurrence(variant))
-            if problems:
-                break
-        if reproduction and all(problem.code != "same_cause" for problem in problems):
-            # A renamed build can diverge in another role first. Only its old role gives the recorded values.
-            for variant, binding in remaining:
-                if self._add_recorded_hit(reproduction, binding, variant, simulator.run(variant)):
-                    return self._filter.list_problems(variant)
-        return problems
+        result = simulator.run(variant)
+        if reproduction and self._add_recorded_hit(reproduction, binding, variant, result):
+            return TrialResult(tuple(self._filter.list_problems(variant)), is_hit=True)
+        if trial.kind == "values":
+            return TrialResult()
+        problems = self._filter.check_run(simulator, variant, result, is_strict=run in self.minimized_runs)
+        form = next((form for form in self.forms if form.run == run), None)
+        if not problems and form and form.is_shown_by(simulator, variant, scenario, result):
+            problems.append(self._describe_recurrence(variant))
+        return TrialResult(tuple(problems))
 
     def list_returns(self, form_index: int) -> list[FixReason]:
         """Return a reason for each substitution in which one form has its symptom again.
@@ -209,10 +219,27 @@ class TrialRunner:
     def run_trial(self, trial: Trial) -> TrialResult:
         """Run `trial`. A variant that the plug-in or a runtime refuses has no result."""
         assert self._filter is not None
-        budget, outcome = WorkBudget(0), TrialResult()
-        with suppress(InputError):
-            outcome = self._search_variant(trial) if trial.kind == "search" else self._compare_builds(trial)
+        budget = WorkBudget(0)
+        try:
+            if trial.kind in ("replay", "values"):
+                outcome = self.replay_run(trial)
+            else:
+                outcome = (
+                    self._search_variant(trial) if trial.kind == "search" else self._compare_builds(trial)
+                )
+        except InputError as error:
+            outcome = TrialResult(error=str(error))
         return outcome._replace(is_saturated=self._filter.is_saturated, work=max(1, budget.spent))
+
+    def _bind_run(self, run_index: int) -> _BoundRun:
+        if run_index not in self._bound_runs:
+            lineage, run, bindings = self.comparison.lineage, self.runs[run_index], self._bindings
+            simulator, scenario = apply_recorded_inputs(self.comparison.simulator, run, has_other_builds=True)
+            variants = bind_scenario(simulator, lineage.old_digests, scenario, bindings) if bindings else {}
+            others = bind_all_roles(simulator, lineage.old_digests, lineage, scenario)
+            items = list((variants | others | variants).items())
+            self._bound_runs[run_index] = _BoundRun(simulator, scenario, items)
+        return self._bound_runs[run_index]
 
     def _create_random(self, trial: Trial, simulator: Simulator) -> Random:
         with exclude_work():
@@ -224,7 +251,14 @@ class TrialRunner:
         simulator = self.comparison.simulator
         random = self._create_random(trial, simulator)
         variant = NeighborGenerator(random, simulator, self.list_parents(trial.form_index)).generate_variant()
-        return TrialResult(tuple(self._filter.check_run(simulator, variant, simulator.run(variant))))
+        try:
+            result = simulator.run(variant)
+        except StepError as error:
+            if not error.is_portable:
+                raise
+            # The bug can be what follows the error, or be its cause.
+            return TrialResult((FixReason("step_error", (), (("seed", variant.seed),)),))
+        return TrialResult(tuple(self._filter.check_run(simulator, variant, result)))
 
     def _find_old_hit(self, trial: Trial) -> OldHit | None:
         form = self.forms[trial.form_index]

@@ -5,12 +5,14 @@ decides everything else once (journal/decisions/test-of-a-fix.md).
 """
 
 import hashlib
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import count
 
 import msgspec
 
 from forkhunt.model.build import Build
+from forkhunt.model.errors import InputError
 from forkhunt.model.fixes import FixEvidence, FixReason, FixResult
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import WorkBudget
@@ -42,9 +44,7 @@ class _Verification:
     def run_steps(self, builder: UnitResultBuilder) -> FixResult:
         """Return the result. `builder` gets every run of the new builds in this process."""
         with self._runner.use_builder(builder) as problem_filter:
-            budget = WorkBudget(0)
             self._replay_scenarios(builder)
-            self._work += budget.spent
             for index in range(len(self._runner.forms)):
                 if not self._is_reproduced():
                     self._check_form(index)
@@ -85,11 +85,43 @@ class _Verification:
                 return
 
     def _replay_scenarios(self, builder: UnitResultBuilder) -> None:
-        for run in self._runner.runs:
-            if not self._is_reproduced():
+        """Run each stored scenario with each new build in each role, until it has a problem.
+
+        A renamed build can diverge in another role first, so the others still look for the recorded values.
+        """
+        runner, trials = self._runner, []
+        for index in range(len(runner.runs)):
+            with skip_rejected_scenario(builder):
+                trials += [Trial("replay", index, number) for number in range(runner.count_replays(index))]
+        has_values = runner.request.target.report is None
+        failed: set[int] = set()
+        rejected: set[int] = set()
+        started: deque[Trial] = deque()
+
+        def generate_trials() -> Iterator[Trial]:
+            for trial in trials:
+                if trial.form_index not in rejected and (has_values or trial.form_index not in failed):
+                    started.append(trial)
+                    yield trial._replace(kind="values") if trial.form_index in failed else trial
+
+        replayed: set[int] = set()
+        for result in self._map_trials(generate_trials()):
+            # Another process can have run a whole trial before an earlier one had its problem.
+            index = started.popleft().form_index
+            if index in rejected or (index in failed and not result.is_hit):
+                continue
+            self._work += result.work
+            replayed.add(index)
+            if result.error is not None:
+                rejected.add(index)
                 with skip_rejected_scenario(builder):
-                    self._add_problems(self._runner.replay_run(run))
-                    self._replay_count += 1
+                    raise InputError(result.error)
+            elif result.problems:
+                failed.add(index)
+                self._add_problems(result.problems)
+            if self._is_reproduced():
+                break
+        self._replay_count = len(replayed - rejected)
         if builder.counts["rejected_scenario_count"]:
             self._add_observations([FixReason("rejected")])
 
