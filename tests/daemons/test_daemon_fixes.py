@@ -290,3 +290,24 @@ def test_daemon_that_follows_the_old_run_with_a_moved_bug_is_not_fixed(load_daem
     )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
     assert not verify_first_hit(old, new, [scenario]).is_fixed
+
+
+def verify_rare_bug(load_daemons, macros):
+    """Test the release `macros` for the fix of a bug that needs one wall clock."""
+    old, new = (
+        load_daemons("chain_bugs", "PLAIN_VALUES", f"PLAIN_VALUES FAULT=WRONG_VALUE {item}")
+        for item in ("RELEASE=2 RARE_BUG", f"RELEASE=3 {macros}")
+    )
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    return verify_first_hit(old, new, [scenario])
+
+
+def test_variant_with_an_error_holds_the_fix(load_daemons):
+    assert "step_error" in verify_rare_bug(load_daemons, "FORKS_FOR_OTHER_IDS").codes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the runs of a release with the fix")
+def test_branch_that_hides_a_closed_bug_does_not_inherit_the_closure(load_daemons):
+    macros = "PLAIN_VALUES FAULT=WRONG_VALUE RELEASE=4 RARE_BUG HIDDEN_ID_SHIFT=7"
+    branch = load_daemons("chain_bugs", "PLAIN_VALUES", macros).simulator.builds
+    assert not verify_rare_bug(load_daemons, "").verify_later_release(branch).is_fixed

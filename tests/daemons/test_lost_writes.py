@@ -82,6 +82,12 @@ def test_write_is_read_only_after_the_node_has_caught_up(store, lag, check_count
     assert (result.violations, len(list_events(result, "check.put"))) == ((), check_count)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct cluster with no leader reads alike")
+def test_lost_write_is_reported_if_the_cluster_accepts_no_more_writes(store):
+    store.write_campaign("-no-sync", "-halt-writes")
+    assert store.run(send_request("put"), POWER_LOSS).violations
+
+
 def test_request_during_the_check_excuses_a_loss(store):
     store.write_campaign("-read-lag=1s")
     late = Submit(at=Match(event="request.create"), transaction=Request("delete"))

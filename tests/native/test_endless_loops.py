@@ -8,12 +8,13 @@ from msgspec import structs
 from program_builds import PROGRAMS
 
 from forkhunt.cli.main import run_command
+from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer import regressions
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Crash, Match, Skew
 from forkhunt.model.scenario_codec import encode_scenario
-from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.model.work import ExploreRequest, RerunRequest, SearchOptions
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import ClockSkewError, StepError
 from forkhunt.runtimes.native import sandbox
@@ -108,3 +109,13 @@ def test_error_of_a_campaign_names_a_scenario_that_reproduces_it(tmp_path, capsy
     [path, *_] = re.findall(r"the scenario is (\S+) on ", capsys.readouterr().out)
     assert run_command(["simulate", campaign, path]) == 2
     assert "unsupported system call: fork" in capsys.readouterr().err
+
+
+def test_scenario_of_an_error_is_kept_for_later_releases(tmp_path):
+    run = run_daemon(tmp_path, "fork restart")
+    engine, scenario = LocalEngine(run.simulator), encode_scenario(add_rules(run, CRASH))
+    with pytest.raises(StepError, match="unsupported system call: fork"):
+        engine.run_scenarios([scenario], ())
+    assert engine.take_observations().hit_scenarios == (scenario,)
+    rerun = engine.rerun(RerunRequest((scenario,), run.simulator.digests))
+    assert rerun.statistics.rejected_scenario_count == 1

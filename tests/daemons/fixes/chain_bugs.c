@@ -51,6 +51,9 @@ int main(void) {
 #ifdef CONSTANT_BUG
         if (state.height == FAULT_HEIGHT && state.id != 0) FAULT;
 #endif
+#ifdef FORKS_FOR_OTHER_IDS
+        if (state.id % 3 == 1 && !fork()) _exit(0);
+#endif
 #ifdef DAMAGING_BUG
         state.is_damaged = state.id % 3 == 1;
 #endif

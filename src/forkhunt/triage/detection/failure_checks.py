@@ -84,16 +84,6 @@ def generate_fuel_retries(
         }
 
 
-def ends_with_more_fuel(
-    simulator: Simulator, scenario: Scenario, result: RunResult, failure: ClientFailure
-) -> bool:
-    """Test whether `failure` is a step that ran out of fuel, and is no endless loop."""
-    if failure not in result.failures or not is_out_of_fuel(simulator, failure):
-        return False
-    _, retry = next(generate_fuel_retries(simulator, scenario, result, failure))
-    return not any(item.node == failure.node and item.time_ms == failure.time_ms for item in retry.failures)
-
-
 def is_deep_run(scenario: Scenario, result: RunResult) -> bool:
     """Test whether the nodes of `result` can have enough state for a slow step."""
     node_count = len(scenario.clients)

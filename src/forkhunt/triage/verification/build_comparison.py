@@ -10,7 +10,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.fixes import RecordedRun
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.node_outputs import BuildOutputs, read_outputs
-from forkhunt.runtimes.interface import Instance, Runtime
+from forkhunt.runtimes.interface import Instance, Interventions, Runtime
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import exclude_work
@@ -95,20 +95,47 @@ class BuildComparison:
         # A successor can have its predecessor's name, so each shadow runs under its digest.
         runtimes = {digest: new_runtimes[name] for name, digest in self.simulator.digests.items()}
         runtimes |= {digest: simulator.runtimes[name] for name, digest in simulator.digests.items()}
-        if trial:
-            select = select_sanitized_runtime if scenario.sanitized else lambda runtime: runtime
-            runtimes = {
-                digest: cast("Runtime", _ReseededRuntime(select(runtime), trial))
-                for digest, runtime in runtimes.items()
-            }
-        joint_simulator = simulator.copy_with_runtimes(runtimes)
+
+        def read_shadows(runtimes: dict[str, Runtime], nodes: Sequence[int]) -> list[dict[str, BuildOutputs]]:
+            if trial:
+                select = select_sanitized_runtime if scenario.sanitized else lambda runtime: runtime
+                runtimes = {
+                    digest: cast("Runtime", _ReseededRuntime(select(runtime), trial))
+                    for digest, runtime in runtimes.items()
+                }
+            return _read_shadows(
+                simulator.copy_with_runtimes(runtimes), scenario, nodes, list(runtimes), trial
+            )
+
+        by_node = read_shadows(runtimes, nodes)
+        # A correct build can have a slow step too, so shadows finish it. One node shows whether it ends.
+        for node, outputs in zip(nodes, by_node, strict=True):
+            if slow := _list_exhausted_runtimes(runtimes, outputs):
+                retried = {
+                    key: item.load_with_more_fuel(tuning.RETRY_FUEL_FACTOR) for key, item in slow.items()
+                }
+                looping = _list_exhausted_runtimes(retried, read_shadows(retried, [node])[0])
+                if finishing := {digest: retried[digest] for digest in retried if digest not in looping}:
+                    by_node = read_shadows(runtimes | finishing, nodes)
+                break
         return [
             NodeComparison(
                 {name: outputs[digest] for name, digest in simulator.digests.items()},
                 {name: outputs[digest] for name, digest in self.simulator.digests.items()},
             )
-            for outputs in _read_shadows(joint_simulator, scenario, nodes, list(runtimes), trial)
+            for outputs in by_node
         ]
+
+
+def _list_exhausted_runtimes(
+    runtimes: Mapping[str, Runtime], outputs: Mapping[str, BuildOutputs]
+) -> dict[str, Interventions]:
+    """Return the interventions of those `runtimes` that ran out of fuel in `outputs`."""
+    return {
+        name: runtime.interventions
+        for name, runtime in runtimes.items()
+        if runtime.interventions and runtime.interventions.is_out_of_fuel(outputs[name].failure or "")
+    }
 
 
 def _read_shadows(

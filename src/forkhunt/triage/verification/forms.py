@@ -22,7 +22,7 @@ from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.selection import create_attribution
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.masks import MaskedRunner
-from forkhunt.triage.detection.failure_checks import ends_with_more_fuel, is_failure_blocking
+from forkhunt.triage.detection.failure_checks import is_failure_blocking
 from forkhunt.triage.detection.reports import (
     STALL_KINDS,
     find_report_evidence,
@@ -57,16 +57,6 @@ class Form(ABC):
     def is_only_logged(self) -> bool:
         """Whether only a pattern of a daemon's description showed the item."""
         return False
-
-    @cached_property
-    def is_behind_slow_step(self) -> bool:
-        """Whether the item is a step that ends with more fuel. Its bug can be in what follows that step."""
-        failure = self.hit and self.hit.evidence
-        return (
-            self.hit is not None
-            and isinstance(failure, ClientFailure)
-            and ends_with_more_fuel(self.simulator, self.scenario, self.hit.result, failure)
-        )
 
     @property
     @abstractmethod

@@ -153,9 +153,7 @@ class ShadowChecker:
         return None
 
     def _run_trial(self, trial: int) -> _Outcome:
-        # A shadow stops at a slow step, which a correct build can have too, and shows nothing after it.
-        is_comparable = self._comparison.simulator.protocol.has_comparable_outputs
-        if not (self._nodes and is_comparable) or self._form.is_behind_slow_step:
+        if not (self._nodes and self._comparison.simulator.protocol.has_comparable_outputs):
             return _Outcome()
         comparisons = self._comparison.compare_nodes(self._form.run, self._nodes, trial)
         outcomes = list(chain.from_iterable(map(self._check_node, self._nodes, comparisons)))
