@@ -213,15 +213,6 @@ def test_long_replay_of_a_stored_scenario_shows_progress(simulated, monkeypatch,
     )
 
 
-def test_stored_scenarios_replay_in_other_processes(run_json, simulated, monkeypatch):
-    Path("right.wasm").write_bytes(create_stub(0xAA))
-    expected = run_json("replay a.bundle --builds campaign.toml --jobs 1")
-    monkeypatch.setattr("forkhunt.triage.verification.replay._SLOW_RUN_WORK", 0)
-    monkeypatch.setattr(TrialRunner, "replay_run", lambda *_: pytest.fail("the first process replayed"))
-    actual = run_json("replay a.bundle --builds campaign.toml --jobs 2")
-    assert (actual["fix"], actual["reasons"]) == (expected["fix"], expected["reasons"])
-
-
 def test_timeout_that_a_callback_loses_gives_no_fix(run_json, simulated, monkeypatch):
     def lose_timeout(*_):
         with suppress(BaseException):

@@ -315,7 +315,12 @@ def test_verification_has_one_result_on_any_number_of_processes(
     )
     shifted = build_clients() if is_fixed else build_clients(bugs, patches=[patches / "shifts-timing.patch"])
     arguments = "replay", bundle_path, "--builds", shifted / "campaign.toml", "--json", "--jobs"
-    serial, parallel = (json.loads(run_text(*arguments, count)) for count in ("1", "2"))
+    serial = json.loads(run_text(*arguments, "1"))
+    monkeypatch.setattr(
+        "forkhunt.triage.verification.trials.TrialRunner.replay_run",
+        lambda *_: pytest.fail("a stored scenario did not run in the pool"),
+    )
+    parallel = json.loads(run_text(*arguments, "2"))
     assert serial["fix"] == parallel["fix"] and (serial["fix"] == "fixed") == is_fixed
     assert (serial["evidence"], serial["diverging_seed"]) == (
         parallel["evidence"],

@@ -174,10 +174,11 @@ def test_unknown_client_name_rejects_only_its_scenario(load_builds):
 def test_hit_of_another_bug_in_an_experiment_does_not_delay_the_fix(load_builds, monkeypatch):
     replay_run = TrialRunner.replay_run
 
-    def run_experiment(runner, run):
-        problems = replay_run(runner, run)
-        assert runner.comparison.simulator.run(load_witness("memo-size-cap")).divergences
-        return problems
+    def run_experiment(runner, trial):
+        result = replay_run(runner, trial)
+        if trial.number == runner.count_replays(trial.form_index) - 1:
+            assert runner.comparison.simulator.run(load_witness("memo-size-cap")).divergences
+        return result
 
     monkeypatch.setattr(TrialRunner, "replay_run", run_experiment)
     result = verify_scenario(load_builds("parent-id-reward"), load_builds(bugs=["memo-size-cap"]))
