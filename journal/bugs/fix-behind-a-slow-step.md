@@ -10,7 +10,8 @@ does not block. With more fuel, the candidate went on to equivocate, so its repo
 looked for that failure, and the fixed build still has the slow step. The first run's report was lost with its machines, so only its message shows
 that it was the same case.
 
-**Fix.** A `client_failure` shows on the new builds only if it would block there. Shadows are not compared for a step that ends with more fuel,
-because a shadow stops at it.
+**Fix.** A `client_failure` shows on the new builds only if it would block there. At first, shadows were not compared for such an item at all,
+because a shadow stops at a slow step. That left a slow step in the run of any other item as a dispute. Now a shadow that runs out of fuel gets more,
+if that ends the step on one node, whatever the item is.
 
 **Test.** `test_fix_of_the_bug_behind_a_slow_step_need_not_remove_the_slow_step` in `tests/triage/test_second_bugs.py`.

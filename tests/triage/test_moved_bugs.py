@@ -247,9 +247,6 @@ def test_partial_fix_that_covers_the_stored_scenario_is_no_fix(
     ).is_fixed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no variant has that split of precommits in round 1"
-)
 def test_partial_fix_for_round_0_of_a_minimal_schedule_is_no_fix(load_builds, tmp_path):
     path = CLIENTS_DIRECTORY / "bugs/finalize-on-prevote-quorum/bug.patch"
     text = path.read_text().replace("== node->round) {", "== node->round && node->round > 0) {")

@@ -173,7 +173,7 @@ class NeighborGenerator:
             # Without its first step, round 0 fails.
             drops = [Drop(at=Match(height, 0, protocol.round_steps[0])) for height in heights or [1]]
             rules = [*(_shift_trigger(rule, "round", 1) for rule in scenario.rules), *drops]
-            return structs.replace(scenario, rules=tuple(rules[:MAX_RULES]))
+            return protocol.shift_rounds(structs.replace(scenario, rules=tuple(rules[:MAX_RULES])), 1)
         offset = min(random.randint(1, _MAX_ADDED_HEIGHT_COUNT), MAX_HEIGHTS - scenario.heights)
         rules = [_shift_trigger(rule, "height", offset) for rule in scenario.rules]
         shifted = structs.replace(scenario, heights=scenario.heights + offset, rules=tuple(rules))

@@ -335,6 +335,10 @@ class Shrinking:
         """Add `height_offset` to the heights that payloads name, and drop what falls below height 1."""
         return scenario
 
+    def shift_rounds(self, scenario: Scenario, round_offset: int) -> Scenario:
+        """Add the positive `round_offset` to the rounds of the proposers that `scenario` chooses."""
+        return scenario
+
 
 class Formatting(Wire):
     """Labels for observations, and decoding for people."""

@@ -1,7 +1,7 @@
 """What a round-based BFT protocol tells the planner and the adversary (docs/adding-a-protocol.md)."""
 
 from abc import abstractmethod
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from random import Random
 
 from forkhunt.model import abi
@@ -17,6 +17,11 @@ class ProposerChoice(Record, frozen=True):
     height: Count
     round: Count
     nodes: Nodes
+
+
+def shift_proposer_rounds(choices: Iterable[ProposerChoice], round_offset: int) -> tuple[ProposerChoice, ...]:
+    """Return `choices`, each for the round that is `round_offset` later."""
+    return tuple(ProposerChoice(item.height, item.round + round_offset, item.nodes) for item in choices)
 
 
 class BftInterface(Protocol):

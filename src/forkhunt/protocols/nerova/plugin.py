@@ -11,7 +11,7 @@ from forkhunt.model.scenario import Nodes, Scenario, add_rules
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.bft.forgery import BlockChoice
 from forkhunt.protocols.bft.forgery_generation import replace_proposal
-from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.interface import ProposerChoice, shift_proposer_rounds
 from forkhunt.protocols.bft.liveness import can_stay_stalled
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
 from forkhunt.protocols.bft.plugin import BftProtocol
@@ -143,6 +143,12 @@ class Nerova(BftProtocol, NerovaScripting):
             for choice in scenario.genesis.proposers
             if choice.height + height_offset >= 1
         )
+        return structs.replace(scenario, genesis=structs.replace(scenario.genesis, proposers=proposers))
+
+    def shift_rounds(self, scenario: Scenario, round_offset: int) -> Scenario:
+        if scenario.genesis is None:
+            return scenario
+        proposers = shift_proposer_rounds(scenario.genesis.proposers, round_offset)
         return structs.replace(scenario, genesis=structs.replace(scenario.genesis, proposers=proposers))
 
     def _carry_forged_transactions(self, scenario: Scenario) -> Scenario:

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from forkhunt.model.protocol import HeaderLayout, StalledState
 from forkhunt.model.scenario import Nodes, Scenario
-from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.bft.interface import ProposerChoice, shift_proposer_rounds
 from forkhunt.protocols.bft.liveness import can_stay_stalled
 from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions
 from forkhunt.protocols.bft.plugin import BftProtocol
@@ -90,6 +90,11 @@ class Tendermint(BftProtocol):
             for choice in get_genesis(scenario).proposers
         )
         return _replace_genesis(scenario, proposers=proposers)
+
+    def shift_rounds(self, scenario: Scenario, round_offset: int) -> Scenario:
+        return _replace_genesis(
+            scenario, proposers=shift_proposer_rounds(get_genesis(scenario).proposers, round_offset)
+        )
 
     def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
         options = get_genesis(scenario)
