@@ -231,6 +231,20 @@ def test_migration_that_fails_at_any_write_loses_nothing_and_continues(nodes, mo
     assert 30 < step_count < 999
 
 
+@pytest.mark.parametrize(("stored_count", "is_sealed"), [(0, True), (1500, False)])
+def test_catch_up_seals_what_it_copies_but_waits_for_no_migration(
+    nodes, monkeypatch, stored_count, is_sealed
+):
+    monkeypatch.setattr(log_store, "PAGE_SIZE", SEGMENT_SIZE)
+    entries = create_entries(1000)
+    nodes.write_entries(entries[:stored_count], 0)
+    nodes.write_entries(entries, 1, 2)
+    nodes.stop_nodes(0)
+    nodes.start_nodes(0)
+    assert nodes.run_maintenance(0)
+    assert bool(list_segments(nodes.directories[0])) == is_sealed
+
+
 def test_segment_that_does_not_read_back_keeps_its_rows(nodes, monkeypatch):
     def write_badly(path, *arguments):
         segments.write_segment(path, *arguments)

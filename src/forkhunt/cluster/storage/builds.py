@@ -48,7 +48,7 @@ class BuildReplica:
     def __init__(self, directory: Path, revoke_votes: Callable[[], None]):
         self._revoke_votes = revoke_votes
         self.blobs = BlobStore(directory)
-        self.inventory = BuildInventory(directory, self.blobs)
+        self.inventory = BuildInventory(self.blobs)
         self.retention = Retention()
         # The builds that this node lacks, with the positions of the records that name them.
         self._missing: dict[str, set[Position]] = {}

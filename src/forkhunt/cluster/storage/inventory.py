@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
-from pathlib import Path
 from typing import Final, NamedTuple
 
 from forkhunt.cluster.transport.blobs import BlobStore
@@ -24,14 +23,13 @@ class Summary(NamedTuple):
 class BuildInventory:
     """The directory is read only after it has changed, in a thread."""
 
-    def __init__(self, directory: Path, blobs: BlobStore):
-        self._directory = directory
+    def __init__(self, blobs: BlobStore):
         self._blobs = blobs
         self._summary: tuple[object, asyncio.Task[Summary]] | None = None
         self._unvisited: Iterator[str] = iter(blobs.digests)
         # The highest change time of a file up to the second last pass, the last one, and the current one.
         # A file that changes behind a pass can have a lower one than a file that this pass visits later.
-        self._change_times_ns = [directory.stat().st_ctime_ns] * 3
+        self._change_times_ns = [blobs.directory.stat().st_ctime_ns] * 3
 
     async def get_summary(self) -> Summary:
         """Return the summary of the builds that were stored at the time of the call."""
@@ -61,7 +59,7 @@ class BuildInventory:
             self._unvisited = iter(self._blobs.digests)
         for digest in digests:
             with suppress(FileNotFoundError):
-                time_ns = (self._directory / digest).stat().st_ctime_ns
+                time_ns = (self._blobs.directory / digest).stat().st_ctime_ns
                 times_ns[2] = max(times_ns[2], time_ns)
                 if time_ns > times_ns[0]:
                     await self._blobs.verify_blob(digest)

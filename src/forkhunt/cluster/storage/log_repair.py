@@ -116,7 +116,7 @@ class LogRepair:
                     with self._log.use_store():
                         store.insert_missing_rows(entries)
                     start += len(entries)
-                    await self._log.seal_entries()
+                    await self._log.seal_copied_entries()
         return start
 
     async def _repair_entry(self, position: Position) -> None:

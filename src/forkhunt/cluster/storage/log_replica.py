@@ -111,6 +111,12 @@ class LogReplica:
         with self.use_store():
             await self.sealer.seal_entries()
 
+    async def seal_copied_entries(self) -> None:
+        """Keep a long copy from filling the database faster than it is sealed. It waits for no migration."""
+        with self.use_store():
+            if not self.sealer.is_migrating():
+                await self.sealer.seal_entries()
+
     def _rebuild_store(self, error: CorruptDatabaseError) -> None:
         corrupt = self.store
         self._revoke_votes()

@@ -383,8 +383,7 @@ class StorageNode:
         first_reply = await self._pull_page(peer, self.log.store.lengths, summary.hashes)
         target = first_reply.lengths
         while not covers_lengths(self.log.store.lengths, target):
-            # Otherwise a long catch-up would fill the database faster than it is sealed.
-            await self.log.seal_entries()
+            await self.log.seal_copied_entries()
             reply = await self._pull_page(peer, self.log.store.lengths)
             target = intersect_lengths(target, reply.lengths)
             if not reply.entries and not covers_lengths(self.log.store.lengths, target):

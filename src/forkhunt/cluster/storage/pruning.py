@@ -23,7 +23,7 @@ from forkhunt.cluster.storage.sealing import STEP_SIZE
 from forkhunt.cluster.storage.segments import Segment
 from forkhunt.cluster.streams import Entry, Position, covers_lengths
 from forkhunt.cluster.tasks import AuditTask
-from forkhunt.files.atomic_file import PRIVATE_MODE, write_atomically
+from forkhunt.files.atomic_file import PRIVATE_MODE, sync_path, write_atomically
 from forkhunt.model.errors import UnavailableError
 
 PROGRESS_NAME: Final = "last-prune"
@@ -130,6 +130,7 @@ class Pruner:
                 if digest not in needed:
                     self._builds.blobs.delete_blob(digest)
                     await asyncio.sleep(0)
+            sync_path(self._builds.blobs.directory)
         finally:
             self._needed_digests = None
         self.completed_generation = retention.generation

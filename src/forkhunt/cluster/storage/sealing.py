@@ -26,6 +26,7 @@ STEP_SIZE: Final = 128 << 10
 STEP_ROW_COUNT: Final = 128
 # In units of `SEGMENT_SIZE`. With less free space, sealing waits and leaves that space to appends.
 MIN_FREE_SEGMENT_COUNT: Final = 4
+MAX_BACKLOG_SEGMENT_COUNT: Final = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -39,25 +40,29 @@ class Sealer:
         # The size of what the last pass had to leave in the database.
         self._unsealable_size = 0
 
+    def is_migrating(self) -> bool:
+        """Return whether the database is so large that sealing it can take hours."""
+        return self.store.get_used_size() > MAX_BACKLOG_SEGMENT_COUNT * SEGMENT_SIZE
+
     async def seal_entries(self, *, is_forced: bool = False) -> None:
         """If the database has grown enough, seal all its intact entries but the last of each stream."""
         store = self.store
-        if not (is_forced or self._is_due()):
+        if not is_forced and store.get_used_size() < self._unsealable_size + SEGMENT_SIZE:
             return
-        async with self.lock:
-            if not (is_forced or self._is_due()):
-                return
-            # The last entry stays, so that the database shows a missing segment as a gap.
-            for stream, last_index in [(stream, length - 1) for stream, length in store.lengths.items()]:
-                index = store.find_row_index(stream, 0)
-                while index is not None and index < last_index:
+        # The last entry stays, so that the database shows a missing segment as a gap.
+        for stream, last_index in [(stream, length - 1) for stream, length in store.lengths.items()]:
+            end = 0
+            while True:
+                async with self.lock:
+                    if (start := store.find_row_index(stream, end)) is None or start >= last_index:
+                        break
                     if shutil.disk_usage(store.directory).free < MIN_FREE_SEGMENT_COUNT * SEGMENT_SIZE:
                         return
-                    index = store.find_row_index(stream, await self._seal_range(stream, index, last_index))
-            # What was appended during a long migration is left to the next pass.
-            self._unsealable_size = 0 if store.get_used_size() > 8 * SEGMENT_SIZE else store.get_used_size()
-            if store.get_used_size() < 2 * SEGMENT_SIZE:
-                await store.shrink_file(0 if is_forced else 4 * SEGMENT_SIZE)
+                    end = await self._seal_range(stream, start, last_index)
+        # What was appended during a long migration is left to the next pass.
+        self._unsealable_size = 0 if self.is_migrating() else store.get_used_size()
+        if store.get_used_size() < 2 * SEGMENT_SIZE:
+            await store.shrink_file(0 if is_forced else 4 * SEGMENT_SIZE)
 
     async def verify_segment(self, segment: Segment) -> SegmentContent | None:
         """Return the content of `segment`. A damaged one is unsealed, and its damaged entries are marked."""
@@ -69,9 +74,6 @@ class Sealer:
         async with self.lock:
             if self.store.segments.find_segment(segment.stream, segment.start) == segment:
                 await self._write_segment(segment, contents)
-
-    def _is_due(self) -> bool:
-        return self.store.get_used_size() >= self._unsealable_size + SEGMENT_SIZE
 
     async def _write_segment(self, segment: Segment, contents: Sequence[bytes]) -> None:
         segments = self.store.segments

@@ -67,7 +67,7 @@ class BlobStore:
         disk.delete_temporary_files(directory)
         # A process that was killed between a rename and its fsync left an entry that is not durable.
         sync_path(directory)
-        self._directory = directory
+        self.directory = directory
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         # Blobs that failed verification and have not been written again.
         self.damaged: set[str] = set()
@@ -78,17 +78,17 @@ class BlobStore:
 
     def get_version(self) -> object:
         """Return a value that changes with `digests`."""
-        return self._change_count, _get_stamp(self._directory), frozenset(self.damaged)
+        return self._change_count, _get_stamp(self.directory), frozenset(self.damaged)
 
     def get_path(self, digest: str) -> Path | None:
         """Return the path of a blob without verifying it, for a receiver that does."""
-        return self._directory / digest if digest in self.digests else None
+        return self.directory / digest if digest in self.digests else None
 
     async def write_blob(self, digest: str, chunks: AsyncIterable[bytes]) -> None:
         """Store `chunks` durably, or raise `RequestError` if they do not hash to `digest`."""
         hasher, size = hashlib.sha256(), 0
-        disk.create_directory(self._directory)
-        with disk.report_full_disk(), create_temporary_file(self._directory) as temporary_path:
+        disk.create_directory(self.directory)
+        with disk.report_full_disk(), create_temporary_file(self.directory) as temporary_path:
             with temporary_path.open("wb") as file:
                 async for chunk in chunks:
                     size += len(chunk)
@@ -104,19 +104,19 @@ class BlobStore:
 
     def delete_blob(self, digest: str) -> None:
         """Delete a blob, if it exists."""
-        (self._directory / digest).unlink(missing_ok=True)
+        (self.directory / digest).unlink(missing_ok=True)
         self.damaged.discard(digest)
         self._change_count += 1
 
     def discard_damaged_blob(self, digest: str) -> None:
         """Stop counting a blob as `damaged`. Its file stays under another name: it can be the last copy."""
         with suppress(FileNotFoundError):
-            (self._directory / digest).replace(self._directory / f"{digest}.corrupt")
+            (self.directory / digest).replace(self.directory / f"{digest}.corrupt")
         self.damaged.discard(digest)
 
     async def verify_blob(self, digest: str) -> Path | None:
         """Return the path of an intact blob. A corrupt one is dropped, so that it is fetched again."""
-        path = self._directory / digest
+        path = self.directory / digest
         while digest in self.digests:
             stamp = _get_stamp(path)
             if await asyncio.to_thread(_hash_file, path) == digest:
@@ -131,7 +131,7 @@ class BlobStore:
         """Verify one blob after the other, as it is on the disk, and yield the size of each."""
         for digest in self.digests:
             size = 0
-            with suppress(OSError), (self._directory / digest).open("rb") as file:
+            with suppress(OSError), (self.directory / digest).open("rb") as file:
                 disk.evict_cached_pages(file.fileno())
                 size = os.fstat(file.fileno()).st_size
             await self.verify_blob(digest)
@@ -147,12 +147,12 @@ class BlobStore:
         async with self._locks.setdefault(digest, asyncio.Lock()):
             if await self.verify_blob(digest) is None:
                 await download()
-            return self._directory / digest
+            return self.directory / digest
 
     def _commit_blob(self, temporary_path: Path, digest: str) -> None:
         """This runs in a thread, which also finishes if its caller is cancelled."""
-        commit_file(temporary_path, self._directory / digest)
-        (self._directory / f"{digest}.corrupt").unlink(missing_ok=True)
+        commit_file(temporary_path, self.directory / digest)
+        (self.directory / f"{digest}.corrupt").unlink(missing_ok=True)
         self._unsynced.discard(digest)
         self.damaged.discard(digest)
         self._change_count += 1

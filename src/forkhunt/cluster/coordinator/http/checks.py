@@ -174,7 +174,10 @@ class CheckServer:
             await self._save_records(CheckStarted(check_id, spec, actor, time.time(), number, *base_fields))
             _logger.info("check started", extra={"actor": actor, "check": check_id})
             # A prune can have freed a build that no record named yet.
-            await asyncio.gather(*(self._builds.save_build(item.digest) for item in spec.builds.values()))
+            builds = [*spec.builds.values()]
+            if self._state.builds[base.build_set].is_retired:
+                builds += base.spec.build_set.builds.values()
+            await asyncio.gather(*(self._builds.save_build(item.digest) for item in builds))
             # Without workers, no scheduling pass would cancel the checks that this one replaces.
             await self._save_records(*verdict.list_due_results(checks, time.time()))
         status = await self._read_status(check_id, call.identity)
