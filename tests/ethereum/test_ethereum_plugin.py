@@ -11,7 +11,7 @@ from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.neighbors import NeighborGenerator
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Match, Partition, Skew, Submit
+from forkhunt.model.scenario import Crash, Match, Partition, Skew, Submit
 from forkhunt.model.scenario_codec import convert_scenario, decode_scenario, encode_scenario
 from forkhunt.model.scenario_encoding import encode_genesis
 from forkhunt.model.scenario_factory import create_scenario
@@ -111,3 +111,9 @@ def test_the_variants_around_a_fix_keep_to_slots_and_close_clocks():
     assert not any(map(slots.waits_for_height, rules))
     assert max(abs(rule.offset_ms) for rule in rules if isinstance(rule, Skew)) <= 250
     assert max(getattr(rule, "duration_ms", 0) for rule in rules) == 6 * slots.EPOCH_DURATION_MS
+
+
+def test_the_crashed_nodes_never_have_a_quorum_together():
+    crashes = Crash(nodes=(2,)), Crash(nodes=(0, 1, 3)), Crash(nodes=(3,)), Crash(nodes=(2,), down_ms=7)
+    scenario = PROTOCOL.adapt_scenario(Random(0), create_scenario(PROTOCOL, ["prysm"] * 4, rules=crashes))
+    assert [rule.nodes for rule in scenario.rules] == [(2,), (0,), (2,)]

@@ -24,6 +24,7 @@ from forkhunt.protocols.ethereum.slots import (
     EPOCH_DURATION_MS,
     FAST_NETWORK,
     generate_slot_fault,
+    limit_crashed_stake,
     move_rules_to_slots,
     waits_for_height,
 )
@@ -142,7 +143,9 @@ class Ethereum(DescribedBftProtocol):
             for rule in scenario.rules
             if not isinstance(rule, Submit) or rule.transaction in TRANSACTIONS
         )
-        return move_rules_to_slots(random, structs.replace(scenario, heights=heights, rules=rules))
+        scenario = move_rules_to_slots(random, structs.replace(scenario, heights=heights, rules=rules))
+        weights = self.get_initial_weights(scenario)
+        return limit_crashed_stake(scenario, weights, self.get_quorum(sum(weights)))
 
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         genesis = scenario.genesis or EthereumGenesis()

@@ -1,5 +1,6 @@
 """Faults at slots and epochs. Finality comes two epochs late, so a height cannot trigger them in time."""
 
+from collections.abc import Sequence
 from random import Random
 from typing import Final
 
@@ -111,3 +112,28 @@ def move_rules_to_slots(random: Random, scenario: Scenario) -> Scenario:
         rules.append(structs.replace(rule, **times_ms))
     network = scenario.network if scenario.network.max_delay_ms < SLOT_MS else FAST_NETWORK
     return structs.replace(scenario, rules=tuple(rules), network=network)
+
+
+def limit_crashed_stake(scenario: Scenario, weights: Sequence[int], quorum: int) -> Scenario:
+    """Return `scenario` without the last crashes, if the nodes of all its crashes have `quorum` together.
+
+    A client restarts from a finalized state, and fetches the later blocks from its peers. If a quorum loses a
+    justified checkpoint in that way, its slashing protection keeps it from ever voting again.
+    """
+    crashed_nodes: set[int] = set()
+
+    def admit_node(node: int) -> bool:
+        # A twin has the stake of another node.
+        is_admitted = sum(weights[item] for item in crashed_nodes | {node} if item < len(weights)) < quorum
+        crashed_nodes.update([node] * is_admitted)
+        return is_admitted
+
+    rules = (
+        structs.replace(rule, nodes=tuple(filter(admit_node, rule.nodes)))
+        if isinstance(rule, Crash)
+        else rule
+        for rule in scenario.rules
+    )
+    return structs.replace(
+        scenario, rules=tuple(rule for rule in rules if not isinstance(rule, Crash) or rule.nodes)
+    )
