@@ -2,7 +2,7 @@
 
 import pytest
 
-from forkhunt.protocols.ethereum.fork_choice import Block, Store, check_store, decode_store
+from forkhunt.protocols.ethereum.fork_choice import Block, Store, StoreChecker, decode_store
 from forkhunt.protocols.ethereum.reference import Checkpoint, Checkpoints
 
 
@@ -28,6 +28,16 @@ def create_store(slot, head, weights, justified_epoch=0, start_slot=0):
     return Store(slot, start_slot, head, justified, Checkpoint(0, b"g"), weights)
 
 
+def check_store(store, accepted_roots=(), first_slot=14):
+    """Check `store` after one for each slot from `first_slot`, which has the blocks up to that slot."""
+    checker = StoreChecker(BLOCKS)
+    checker.accepted_roots.update(accepted_roots)
+    for slot in range(first_slot, store.slot):
+        weights = {root: 0 for root in store.weights if root in BLOCKS and BLOCKS[root].slot <= slot}
+        checker.check_store(store._replace(slot=slot, weights=weights))
+    return checker.check_store(store)
+
+
 @pytest.mark.parametrize(
     "store",
     [
@@ -43,7 +53,7 @@ def create_store(slot, head, weights, justified_epoch=0, start_slot=0):
     ],
 )
 def test_a_store_that_the_specification_allows_passes(store):
-    assert check_store(store, BLOCKS, ()) == ""
+    assert check_store(store) == ""
 
 
 @pytest.mark.parametrize(
@@ -58,11 +68,21 @@ def test_a_store_that_the_specification_allows_passes(store):
     ],
 )
 def test_a_wrong_head_or_checkpoint_is_described(store, problem):
-    assert check_store(store, BLOCKS, ()) == problem
+    assert check_store(store) == problem
 
 
 def test_a_checkpoint_can_come_from_a_pruned_block():
-    assert check_store(create_store(24, b"b", {"b": 5}, justified_epoch=2), BLOCKS, [b"c"]) == ""
+    assert check_store(create_store(24, b"b", {"b": 5}, justified_epoch=2), [b"c"]) == ""
+
+
+def test_a_node_that_has_just_synced_can_lack_a_pull_up_and_have_another_head():
+    assert check_store(create_store(24, b"b", {"b": 5, "c": 4}), first_slot=23) == ""
+    assert check_store(create_store(23, b"c", {"b": 5, "c": 4}), first_slot=22) == ""
+
+
+def test_the_first_block_of_an_epoch_can_be_pulled_up_at_once(monkeypatch):
+    monkeypatch.setitem(BLOCKS, b"c", create_block(24, b"a", 0, 2))
+    assert check_store(create_store(24, b"c", {"c": 4}, justified_epoch=2)) == ""
 
 
 def test_a_malformed_store_is_ignored():

@@ -5,7 +5,7 @@ The weights are the node's own, because no API tells which votes it has counted.
 
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Final, NamedTuple
 
 from forkhunt.model.violation import FORK_CHOICE, NO_HEIGHT, StepLog, Violation
@@ -16,6 +16,8 @@ from forkhunt.protocols.ethereum.validity import JudgedRun
 # As in clients/ethereum/sidecar/store.go.
 _HEADER: Final = struct.Struct("<QQ32sQ32sQ32s")
 _WEIGHT: Final = struct.Struct("<32sQ")
+# A node follows the chain after this many slots in a row in which it has imported no older block.
+_MIN_STEADY_COUNT: Final = 2
 
 
 class Store(NamedTuple):
@@ -52,27 +54,14 @@ def decode_store(data: bytes) -> Store | None:
     return Store(slot, start_slot, head, Checkpoint(*checkpoints[:2]), Checkpoint(*checkpoints[2:]), weights)
 
 
-def _check_checkpoints(store: Store, blocks: Mapping[bytes, Block], earlier_roots: Iterable[bytes]) -> str:
-    """A checkpoint is at least that of each block in the store, and at most that of a block it has had."""
-    for index, name in enumerate(Checkpoints._fields):
-        lowest, highest = (
-            max(blocks[root].get_checkpoints(store.slot)[index].epoch for root in roots)
-            for roots in (store.weights, {*store.weights, *earlier_roots})
-        )
-        # A client restarts from a state whose checkpoint it trusts.
-        if (epoch := getattr(store, name).epoch) < lowest or (epoch > highest and not store.start_slot):
-            return f"its {name} epoch is {epoch}, and its blocks give {lowest if epoch < lowest else highest}"
-    return ""
-
-
-def _select_head(store: Store, blocks: Mapping[bytes, Block]) -> bytes | None:
-    """Return the head as `get_head` does, or None if no leaf is viable."""
+def _select_head(store: Store, blocks: Mapping[bytes, Block], pull_up_slot: int) -> bytes | None:
+    """Return the head as `get_head` does, or None. The voting sources are those at `pull_up_slot`."""
     children: dict[bytes, list[bytes]] = {root: [] for root in store.weights}
     for root in store.weights:
         children.get(blocks[root].parent_root, []).append(root)
     viable_roots: set[bytes] = set()
     for root in sorted(children, key=lambda root: -blocks[root].slot):
-        source_epoch = blocks[root].get_checkpoints(store.slot).justified.epoch
+        source_epoch = blocks[root].get_checkpoints(pull_up_slot).justified.epoch
         is_viable = (
             store.justified.epoch in (0, source_epoch) or source_epoch + 2 >= store.slot // SLOTS_PER_EPOCH
         )
@@ -86,21 +75,70 @@ def _select_head(store: Store, blocks: Mapping[bytes, Block]) -> bytes | None:
     return head
 
 
-def check_store(store: Store, blocks: Mapping[bytes, Block], earlier_roots: Iterable[bytes]) -> str:
-    """Return what is wrong with `store`, or "". `earlier_roots` are all blocks that its node has accepted."""
-    if not store.weights or not store.weights.keys() <= blocks.keys():
+class StoreChecker:
+    """Checks the successive stores of one node. `accepted_roots` are all blocks that it has had.
+
+    A client that syncs imports blocks in batches, without their unrealized checkpoints, and takes the last
+    one for its head. So those two checks apply only to what it has imported in time.
+    """
+
+    def __init__(self, blocks: Mapping[bytes, Block]) -> None:
+        self._blocks = blocks
+        self.accepted_roots: set[bytes] = set()
+        self._previous: Store | None = None
+        self._timely_roots: set[bytes] = set()
+        self._steady_count = 0
+
+    def _add_store(self, store: Store) -> None:
+        previous, self._previous = self._previous, store
+        if previous is None or (previous.slot + 1, previous.start_slot) != (store.slot, store.start_slot):
+            self._timely_roots, self._steady_count = set(), 0
+            return
+        new_roots = store.weights.keys() - previous.weights.keys()
+        is_steady = all(self._blocks[root].slot >= previous.slot for root in new_roots)
+        self._steady_count = (self._steady_count + 1) * is_steady
+        if self._steady_count >= _MIN_STEADY_COUNT:
+            self._timely_roots |= new_roots
+
+    def _check_checkpoints(self, store: Store) -> str:
+        """A checkpoint is at least that of each block in the store, and at most that of an accepted one."""
+        epoch_start_slot = store.slot - store.slot % SLOTS_PER_EPOCH
+        lower_bounds = [
+            self._blocks[root].get_checkpoints(store.slot if root in self._timely_roots else 0)
+            for root in store.weights
+        ]
+        # With a fast clock, the first block of an epoch can arrive before the node has ended the last epoch.
+        upper_bounds = [
+            block.unrealized if block.slot <= epoch_start_slot else block.realized
+            for block in map(self._blocks.__getitem__, {*store.weights, *self.accepted_roots})
+        ]
+        for index, name in enumerate(Checkpoints._fields):
+            lowest, highest = (
+                max(item[index].epoch for item in items) for items in (lower_bounds, upper_bounds)
+            )
+            # A client restarts from a state whose checkpoint it trusts.
+            if (epoch := getattr(store, name).epoch) < lowest or (epoch > highest and not store.start_slot):
+                return f"its {name} epoch is {epoch}, and its blocks give {max(lowest, min(epoch, highest))}"
         return ""
-    if problem := _check_checkpoints(store, blocks, earlier_roots):
-        return problem
-    head = _select_head(store, blocks)
-    # The next proposer may keep the parent of a late block as its head (`get_proposer_head`).
-    if (
-        head is None
-        or head == store.head
-        or (blocks[head].slot, blocks[head].parent_root) == (store.slot, store.head)
-    ):
-        return ""
-    return f"its head is 0x{store.head.hex()}, and its own weights give 0x{head.hex()}"
+
+    def _check_head(self, store: Store) -> str:
+        head = _select_head(store, self._blocks, store.slot)
+        if head is None or head == store.head or self._steady_count < _MIN_STEADY_COUNT:
+            return ""
+        # The next proposer may keep the parent of a late block as its head (`get_proposer_head`).
+        if (self._blocks[head].slot, self._blocks[head].parent_root) == (store.slot, store.head):
+            return ""
+        # Without a pull-up, a leaf of a batch can be unviable.
+        if head not in self._timely_roots and _select_head(store, self._blocks, 0) != head:
+            return ""
+        return f"its head is 0x{store.head.hex()}, and its own weights give 0x{head.hex()}"
+
+    def check_store(self, store: Store) -> str:
+        """Return what is wrong with the node's next `store`, or ""."""
+        if not store.weights or not store.weights.keys() <= self._blocks.keys():
+            return ""
+        self._add_store(store)
+        return self._check_checkpoints(store) or self._check_head(store)
 
 
 def list_fork_choice_violations(log: StepLog, run: JudgedRun) -> Iterator[Violation]:
@@ -115,17 +153,14 @@ def list_fork_choice_violations(log: StepLog, run: JudgedRun) -> Iterator[Violat
         for root, state in run.states.items()
     }
     valid_roots = {item.data: verdict.root for item, verdict in run.acceptances if not verdict.error}
-    roots_by_node: defaultdict[int, set[bytes]] = defaultdict(set)
+    checkers: defaultdict[int, StoreChecker] = defaultdict(lambda: StoreChecker(blocks))
     clients: set[str] = set()
     for step, kind, data in run.evidence:
         if data in valid_roots:
-            roots_by_node[step.node].add(valid_roots[data])
+            checkers[step.node].accepted_roots.add(valid_roots[data])
         is_checked = kind == "store" and step.node in log.honest_nodes and step.client not in clients
-        if (
-            is_checked
-            and (store := decode_store(data))
-            and (problem := check_store(store, blocks, roots_by_node[step.node]))
-        ):
+        store = decode_store(data) if is_checked else None
+        if store and (problem := checkers[step.node].check_store(store)):
             clients.add(step.client)
             yield Violation(
                 node=step.node,
