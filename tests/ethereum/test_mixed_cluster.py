@@ -24,9 +24,10 @@ def test_the_clients_agree_until_a_partition_shows_a_planted_justification_bug(b
     log = bytearray()
     result = simulator.run(scenario, on_step=lambda step: log.extend(step.log), traced_node=0)
     assert (result.fired_rules, result.failures) == ({0, 1}, ())
-    [violation] = result.violations
-    assert (violation.rule, violation.client, violation.other_suspects) == ("block_validity", "lodestar", ())
-    assert "justification_bits" in violation.detail
+    assert {(item.client, item.other_suspects) for item in result.violations} == {("lodestar", ())}
+    details = {violation.rule: violation.detail for violation in result.violations}
+    assert "justification_bits[0] is 1 instead of 0" in details["block_validity"]
+    assert "its justified epoch is 2, and its blocks give 1" in details["fork_choice"]
     # Node 1 has recovered from its crash, and epochs 1 and 2 precede the partition.
     divergence = result.divergences[0]
     assert divergence.height == 3
