@@ -54,5 +54,3 @@ With the bundled clients on three shared cores, from the command's start to its 
 
 The fourth row misses "the budget plus 60 s". A check learns the causes of its base anew, with one minimization and one trial for each form. Giving it the base's causes whose
 builds are unchanged would remove most of that, and has not been tried.
-
-RESULTS

@@ -17,6 +17,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin import checks
 from forkhunt.cluster.admin.backup import restore_backup
+from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.check_api import CheckSpec
 from forkhunt.cluster.coordinator import tuning
@@ -197,6 +198,25 @@ def test_release_that_starts_during_a_check_of_its_builds_replays_what_that_has_
     worker.complete_unit(worker.take_task(tasks.ExploreTask), "new")
     release = cluster.start_campaign(behavior, scenario_limit=4)
     assert cluster.admin.get_campaign(release).task_counts == {"rerun": 1}
+
+
+def test_replacement_gets_the_settings_of_the_base(cluster, tmp_path):
+    path = write_campaign(tmp_path, Behavior())
+    path.write_text(path.read_text() + "[execution]\ntime_scale = 3\n")
+    base = cluster.admin.start_campaign(*load_spec(path))
+    plain = fake_engine.write_builds(tmp_path, Behavior())["alpha"]
+    check = cluster.admin.get_check(start_check(cluster, base.id, Behavior(), create_checker(cluster, "ci")))
+    assert check.spec.builds["alpha"].digest == base.verdict.builds["alpha"] != plain.digest
+
+
+def test_base_does_not_retire_by_default_while_checks_use_it(cluster, base, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_LATER_RELEASES", 2)
+    for name in "123":
+        start_check(cluster, base, Behavior("change"))
+        cluster.wait_until_settled(cluster.start_campaign(Behavior(name), scenario_limit=4))
+    assert cluster.admin.get_verdict(base).verdict == "clean"
+    cluster.admin.retire_campaign(base)
+    assert get_status_code(start_check, cluster, base, Behavior("change")) == 409
 
 
 def test_newer_commit_cancels_only_the_check_of_its_own_change(cluster):
