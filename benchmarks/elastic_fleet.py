@@ -213,7 +213,7 @@ def format_recovery(shares: list[float]) -> str:
     last_low = max((index for index, share in enumerate(shares) if share < TARGET_BUSY_SHARE), default=-1)
     recovery = "never" if last_low == len(shares) - 1 else f"from {last_low + 1} s on"
     samples = " ".join(f"{share:.0%}" for share in shares[::5])
-    return f"{TARGET_BUSY_SHARE:.0%} busy {recovery}; every 5 s: {samples}"
+    return f"{TARGET_BUSY_SHARE:.0%} busy {recovery}; lowest {min(shares):.0%}; every 5 s: {samples}"
 
 
 def measure_preemption(
