@@ -110,12 +110,12 @@ class LinkingStore(BlobStore):
         assert hasher.hexdigest() == digest
         await asyncio.sleep(self._transfer_seconds)
         if digest in self._originals:
-            (self._directory / digest).hardlink_to(self._originals[digest])
+            (self.directory / digest).hardlink_to(self._originals[digest])
         else:
-            (self._directory / digest).write_bytes(chunk)  # That of an earlier release is one chunk.
+            (self.directory / digest).write_bytes(chunk)  # That of an earlier release is one chunk.
 
     async def verify_blob(self, digest: str) -> Path | None:
-        return self._directory / digest if digest in self.digests else None
+        return self.directory / digest if digest in self.digests else None
 
 
 def run_agents(
