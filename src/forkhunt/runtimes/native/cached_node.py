@@ -23,8 +23,11 @@ _MARSHAL_VERSION: Final = 2
 # The page faults after a fork and the exit of the copy make a save cost this many times its own duration.
 _SAVE_COST_FACTOR: Final = 2.5
 _FIRST_SAVE_SECONDS: Final = 0.004
-# A step that is repeated is likelier than a new one to be needed again.
-_REPEATED_INTERVAL_SHARE: Final = 0.5
+# The saves of new steps, of repeated ones and at a branch, in multiples of the cache's interval. Most runs
+# have no branch, but a step that is repeated is likely to be needed again.
+_NEW_INTERVAL_FACTOR: Final = 2.5
+_REPEATED_INTERVAL_FACTOR: Final = 0.5
+_BRANCH_INTERVAL_FACTOR: Final = 0.15
 
 # By build, the moving average of the duration of a save.
 _save_seconds: Final = WeakKeyDictionary[ExecutableImage, float]()
@@ -86,7 +89,7 @@ class CachedNode:
                 return step.outbox
         node = self.get_node()
         # A save before the next step, instead of after this one, is never wasted on the end of a node.
-        self._save_if_due(node, 1.0)
+        self._save_if_due(node, _NEW_INTERVAL_FACTOR)
         (tick_count, startup_work), start_s = read_clocks(), time.perf_counter()
         outbox = node.step(*inputs)
         (end_tick_count, end_startup_work), seconds = read_clocks(), time.perf_counter() - start_s
@@ -109,6 +112,7 @@ class CachedNode:
             with exclude_work():
                 for skipped in skipped_steps[restored_count:]:
                     self._repeat_step(self._node, skipped)
+            self._save_if_due(self._node, _BRANCH_INTERVAL_FACTOR)
         return self._node
 
     def _restore_node(self, skipped_steps: list[_SkippedStep]) -> tuple[NativeNode, int]:
@@ -137,13 +141,13 @@ class CachedNode:
             raise CacheMismatchError(f"the step at {skipped.inputs[1]} ns differs when it is repeated")
         self._cache.statistics.repeated_ticks += skipped.step.tick_count
         self._key, self._unsaved_seconds = skipped.key, self._unsaved_seconds + skipped.step.seconds
-        self._save_if_due(node, _REPEATED_INTERVAL_SHARE)
+        self._save_if_due(node, _REPEATED_INTERVAL_FACTOR)
 
-    def _save_if_due(self, node: NativeNode, interval_share: float) -> None:
+    def _save_if_due(self, node: NativeNode, interval_factor: float) -> None:
         cache, image = self._cache, self._start.image
         save_seconds = _save_seconds.get(image, _FIRST_SAVE_SECONDS)
         interval_s = cache.get_save_interval(_SAVE_COST_FACTOR * save_seconds)
-        if self._unsaved_seconds <= interval_share * interval_s:
+        if self._unsaved_seconds <= interval_factor * interval_s:
             return
         start_s = time.perf_counter()
         try:
