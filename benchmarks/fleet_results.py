@@ -80,13 +80,13 @@ def create_statistics(scenario_count: int) -> work.Statistics:
 
 
 def create_hit_batches(
-    duplicates: Sequence[work.DuplicateHits], limits: tasks.ResultLimits
+    duplicates: Sequence[work.DuplicateHits], limits: tasks.ResultLimits, hit_size: int = HIT_SIZE
 ) -> tuple[tasks.HitBatch, ...]:
     """Return new scenarios for the hits of `duplicates`, which have one cause, that `limits` do not omit."""
     full_classes, classes = set(limits.full_classes), {}
     for item in () if limits.omits_hits else duplicates:
         if (hit_class := tasks.hash_hit_class(item.signature, item.hit_class)) not in full_classes:
-            classes |= {create_scenario(HIT_SIZE): hit_class for _ in range(item.hit_count)}
+            classes |= {create_scenario(hit_size): hit_class for _ in range(item.hit_count)}
     return tasks.create_hit_batches(classes, duplicates[0].signature, classes) if classes else ()
 
 

@@ -49,6 +49,8 @@ CLASS_FILLING_UNIT_COUNT = 200
 # With 1,000 workers, the sampler analyzes at most about this many hits of each class in 72 hours.
 SAMPLES_PER_CLASS = 270
 FAILED_CHECK_SHARE = 0.05
+# Neither the size of a hit nor a finished sample changes the state. A year has this share of both.
+EARLIER_RELEASE_SCALE = 0.02
 RETAINED_TYPES = records.Payload, records.CampaignStarted, CheckFinished
 EMPTY_RECORD = records.Payload(b"")
 
@@ -90,7 +92,7 @@ class History(MemoryCluster):
             for assignment in self.poll_tasks("machine/0", 64, 64):
                 self.submit_outcome("machine/0", assignment.task, *self.run_task(assignment))
 
-    def fill_hit_classes(self, campaign: str, cause_index: int, unit_count: int) -> None:
+    def fill_hit_classes(self, campaign: str, cause_index: int, unit_count: int, hit_size: int) -> None:
         """Run units with a frequent bug, as a large fleet's first seconds do."""
         hit_count = results.HITS_PER_SECOND * PART_SECONDS * 64
         while unit_count:
@@ -98,7 +100,7 @@ class History(MemoryCluster):
             outcome, seconds = self.run_task(assignment)
             if isinstance(assignment.task, tasks.ExploreTask) and assignment.task.campaign == campaign:
                 duplicates = results.create_duplicates(unit_count := unit_count - 1, hit_count, cause_index)
-                batches = results.create_hit_batches(duplicates, assignment.limits)
+                batches = results.create_hit_batches(duplicates, assignment.limits, hit_size)
                 counts = {results.create_cause(cause_index).signature: hit_count}
                 result = replace(outcome.result, duplicates=())
                 outcome = tasks.Explored(result, hit_batches=batches, unsampled_counts=counts)
@@ -204,13 +206,17 @@ class History(MemoryCluster):
     ) -> None:
         """Age a campaign whose frequent bug has the cause `cause_index`."""
         if hours:
+            scale = EARLIER_RELEASE_SCALE if cause_index else 1.0
             self.fill_hit_classes(
-                campaign_id, cause_index, min(CLASS_FILLING_UNIT_COUNT, arguments.recent_units)
+                campaign_id,
+                cause_index,
+                min(CLASS_FILLING_UNIT_COUNT, arguments.recent_units),
+                int(scale * results.HIT_SIZE),
             )
             # Workers offer a number of samples that is logarithmic in time, and its root is analyzed.
             share = math.sqrt(math.log(300 * hours + 1, 300 * RELEASE_HOURS) * arguments.agents / 1000)
             self.add_analyses(
-                campaign_id, cause_index, int(share * SAMPLES_PER_CLASS * results.MAX_HIT_CLASS)
+                campaign_id, cause_index, int(scale * share * SAMPLES_PER_CLASS * results.MAX_HIT_CLASS)
             )
         campaign, executor_count = self.state.campaigns[campaign_id], arguments.agents * arguments.executors
         interval = int(time.time() // tuning.CORPUS_GENERATION_INTERVAL_S)
