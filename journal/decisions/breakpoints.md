@@ -40,7 +40,6 @@ Four etcd nodes (3.6.18 and 3.7.5), eight heights, on a loaded host, one run eac
 
 All digests were equal.
 
-## Not built yet
+## Breakpoints that stay
 
-A breakpoint that stays, as the hook at a send function needs, must also execute the instruction that it replaced. It belongs in
-`Process._pass_hidden_traps`, and in one process's own copy of the page. Go's sweeper needed no breakpoint (spin-loops.md).
+[message-edits.md](message-edits.md) adds those, in one process's own copy of the page. Go's sweeper needed no breakpoint (spin-loops.md).

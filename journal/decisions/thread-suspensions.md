@@ -1,0 +1,57 @@
+# Races, by suspending one thread
+
+Date: 2027-01-10
+
+## Problem
+
+A node had one CPU, so Go ran one goroutine at a time. With more, threads still changed only at calls, and only among those that were ready.
+Computation takes no simulated time, so no thread was ever slow enough for a timer or a message to overtake it. etcd issue 13766 needs
+a periodic commit between two statements of the goroutine that applies entries, and then a crash. Campaigns missed it.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| More CPUs alone | Needed, but it adds no window between calls. The Go and C races of the tests occur in 0 of 100 seeds with 1 to 4 CPUs. |
+| Priorities, as in PCT | Not built. A low priority delays a thread only while others are ready, which is microseconds. Go's goroutines also change threads, so a thread's priority follows no task. |
+| Preemption after a count of instructions | Needs performance counters, and a count means nothing in another release. |
+| A seeded location, such as the nth new function | One rule needs no survey, but any other rule changes its meaning, so it cannot be minimized. |
+| **A rule that names a function, and suspends a thread there for simulated time** | Chosen. It is PCT's change point with a duration, and an atom like any other. |
+
+Locations come from a survey, which puts a one-shot hook on each function of a few nodes. Coverage could not supply them, since its breakpoints
+are shared by all nodes. Without data races only the order of synchronizations matters, so 60% of the locations are next to one.
+
+## No false busy loop
+
+Other threads can wait for the suspended one without blocking. If they all spin, or make 50,000 calls in a step, it resumes early. Both are
+functions of the run alone. A loop that counts its iterations has no such point, so it gives an error that blames no client. Go's own runtime gets no
+suspensions from the search, because its allocator has such loops.
+
+## What failed
+
+- With 75% of the locations at synchronizations, and half of the rest at entries, the C test's data race was not found in 100 runs. It is now 60% and a third.
+- The first version suspended once, chose among the surveys evenly, and crashed a node at most once. Runs of etcd took up to 4 core-seconds, because one long
+  scenario got most of them. Now a survey's weight is the inverse of its events, a suspension can repeat, and a restarted node gets new ones.
+  These were not measured separately.
+
+## Measurements
+
+The stage alone on etcd 3.5.2, seed 1, without triage, on a loaded machine. A model assigned the hits to issue 13766: each passes with that issue's patch,
+and its diverging node crashed at the end of a suspension.
+
+| Version | Runs | Core-seconds | Divergences | Of 13766 |
+|---|---|---|---|---|
+| First | 60 | 175 | 1 | Not examined |
+| Current | 60 | 178 | 6 | 5 |
+
+In the current version's runs, 473 rules gave 532 suspensions.
+
+| The stage alone on a current release | Runs | Result |
+|---|---|---|
+| etcd 3.7.5 | 60 | One failure, which came from the description: a removed member that notices its closed listener first exits with status 1. `refusal` now matches that. |
+| NATS 2.15.3 | 48 | Nothing |
+| ZooKeeper 3.9.4 | 12 | Nothing |
+
+| `python -m benchmarks.score real`, seed 1 | Core-seconds | Result |
+|---|---|---|
+| etcd 13766 | 1,261 | Hit, but not saved. The stage had 106 core-seconds. The budget ended with 6 analyses and 7 confirmations unfinished. |
