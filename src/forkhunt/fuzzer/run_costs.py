@@ -10,13 +10,12 @@ from weakref import WeakKeyDictionary
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.fuzzer import tuning
 from forkhunt.model.identity import hash_keys
-from forkhunt.model.limits import DEFAULT_STEP_SECONDS
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.runtimes.analysis_cache import load_value
-from forkhunt.runtimes.descriptions import get_description
+from forkhunt.runtimes.descriptions import has_slow_startup
 from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.work_clock import exclude_work, read_startup_work, read_work
 from forkhunt.simulator.simulator import Simulator
@@ -41,11 +40,6 @@ def _measure_scenario(simulator: Simulator, scenario: Scenario) -> _RunCost:
         return _RunCost(len(scenario.clients), read_work() - work, read_startup_work() - startup_work)
 
 
-def _declares_slow_startup(simulator: Simulator) -> bool:
-    descriptions = filter(None, map(get_description, simulator.runtimes.values()))
-    return any(description.limits.startup_seconds > DEFAULT_STEP_SECONDS for description in descriptions)
-
-
 def _measure_run(simulator: Simulator, options: SearchOptions) -> _RunCost:
     """Return the cost of the smallest cluster of `options`, with every build and without faults."""
     protocol, names = simulator.protocol, simulator.client_names
@@ -57,7 +51,7 @@ def _measure_run(simulator: Simulator, options: SearchOptions) -> _RunCost:
         scenario = create_scenario(protocol, tuple(islice(cycle(names), node_count)), heights=options.heights)
         scenario = protocol.generate_transactions(Random(0), scenario)
         measure = partial(_measure_scenario, simulator, scenario)
-        if simulator.digests and _declares_slow_startup(simulator):
+        if simulator.digests and has_slow_startup(simulator.runtimes.values()):
             # Such a run takes a minute, so only one executor of a machine makes it.
             inputs = encode_scenario(scenario).hex(), protocol.encode_genesis(scenario).hex()
             name = hash_keys(
