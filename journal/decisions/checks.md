@@ -54,3 +54,24 @@ With the bundled clients on three shared cores, from the command's start to its 
 
 The fourth row misses "the budget plus 60 s". A check learns the causes of its base anew, with one minimization and one trial for each form. Giving it the base's causes whose
 builds are unchanged would remove most of that, and has not been tried.
+
+`benchmarks/elastic_fleet.py` has real servers, and simulated workers of 64 executors that take 20 s to compile each new set of builds. A release campaign with a frequent bug
+is in hour 72. Forty checks arrive at 100 times the rate of 500 a day, 60% of them from one team, which adds 30 more at once. Budgets are 1 to 60 minutes, and four checks have a bug.
+Everything shared three cores of a busy virtual machine. Each row ran once.
+
+| Workers; earlier checks | Time to the verdict minus the budget: p95; worst | Budget used, at most | Checks' peak share | Busy | Gate p99; refused | Scheduler |
+|---|---|---|---|---|---|---|
+| 200; none (a7db8e23) | -4 s; 16 s | 105% | 20.0% | 96.1% | 443 ms; 0 | 348 MiB |
+| 400; 182,500 (2e4a17e0) | 17 s; 19 s | 105% | 11.1% | 98.7% | 154 ms; 0 | 556 MiB |
+
+All 70 verdicts were right in both runs. The 182,500 checks had only their first and last record.
+
+Then 80% of the workers and the scheduler were killed at once, and returned together 20 or 30 s later, with empty caches:
+
+| Workers | Survivors | 90% of all executors busy | Gate queries refused |
+|---|---|---|---|
+| 200 | 98% busy at first. One second, 18 s later, was below 90%, for an unknown reason. | After 50 s | 0 of 838 |
+| 400 | At least 99% busy throughout | After 57 s | 0 of 1,580 |
+
+Two earlier runs with 1,000 workers never got past their start. The processes needed more than the three cores, of which the host took up to 70%. They did show that workers
+with empty caches got one build each in turn, so that none worked for the first 64 s. The worker that lacks the fewest builds now comes first.
