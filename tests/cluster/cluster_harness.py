@@ -1,6 +1,7 @@
 """A cluster whose nodes are threads, with real sockets, TLS and disks, so that tests can patch them."""
 
 import asyncio
+import gc
 import shutil
 import socket
 import threading
@@ -98,6 +99,8 @@ class NodeThread:
 
 class ThreadCluster:
     def __init__(self, directory: Path, host: str = "127.0.0.1"):
+        # A full collection of the test process's objects would stall all nodes for longer than a read waits.
+        gc.freeze()
         self.directory = directory
         self.nodes: dict[str, NodeThread] = {}
         # A bound socket that does not listen reserves the port while its node is stopped.
@@ -136,6 +139,7 @@ class ThreadCluster:
         self.stop_nodes(*reversed(self.nodes))
         for reservation in self._reservations.values():
             reservation.close()
+        gc.unfreeze()
 
     def connect_client(self, coordinator: str, identity: str = "admin") -> ClusterClient:
         """Return a client of one coordinator only."""
