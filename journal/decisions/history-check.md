@@ -238,3 +238,13 @@ Two further runs had 7 cores, which a CI run shared, and unchanged limits. Neith
 | 361107f5, with both fixes | 28 to 99; the CI ended after 6 minutes | 0 | 146,163 | 2,148 | 0.79 s | None |
 
 The second run had less load in its second half, so the pair does not isolate the gain of the fixes.
+
+**With segments, exclusion and pruning.** The first workload's limits, timing, faults and seeds are unchanged. Its inspector also reads segments. The second workload (`python -m history retention`) uses the fake
+engine and segments of 64 KiB. It adds closures, retirement, revival, pruning, checks, and a kill of one storage node while another is down. Its short form catches a prune that frees evidence, and a gate that ignores retirement.
+Each run had three cores of a machine with a load of 55 to 170, which the load generator alone nearly fills. None is a pass.
+
+| Workload | Source | Faults | Requests | Violations | Note |
+|---|---|---|---|---|---|
+| First | ef9165eb | 81 of 200 | 108,142 | None | Interrupted after 14 minutes, so it had no audit. No reply was `clean`. Requests waited up to 191 s, mostly with the errors of earlier faults, and two count as refusals during a single fault. |
+| Second | 9b31f2c5 | 65 of 200 | 92,544 | None | Interrupted, so it had no audit and no reruns. Tests shared its cores. |
+| Second | 9e02b85d | 50 of 50 | 43,593 | None | All cycles ran, with 22 prunes, and no single fault gave a refusal. It exited with 1: too few faults, and a worst failover of 2.2 s. |
