@@ -31,13 +31,13 @@ def test_each_matching_line_has_a_literal(flags, pattern):
 @pytest.mark.parametrize(
     ("pattern", "expected"),
     [
-        (r"new round +height=(?P<height>\d+)", {b"new round"}),
+        (r"new round +module=consensus height=(?P<height>\d+)", {b"new round"}),
         (r"(?:PANIC|fatal: ).*x", {b"PANIC", b"fatal: "}),
         (r"(?i)panic", {b""}),
         (r"panic|\d+", {b""}),
     ],
 )
-def test_longest_literals_are_found(pattern, expected):
+def test_selective_literals_are_found(pattern, expected):
     assert find_required_literals(pattern) == expected
 
 

@@ -10,10 +10,12 @@ from typing import Any, Final
 
 # Every line contains the empty substring.
 _UNKNOWN: Final = frozenset({b""})
+# Of the literals with this size, the first is best: a message precedes the fields that other lines have too.
+_SUFFICIENT_SIZE: Final = 8
 
 
 def _find_alternatives(sequence: Any) -> frozenset[bytes]:
-    """Return the set, of those that `sequence` requires, whose shortest member is longest."""
+    """Return the most selective of the sets of literals that `sequence` requires."""
     candidates = [_UNKNOWN]
     for operation, items in groupby(sequence, lambda item: item[0]):
         arguments = [argument for _, argument in items]
@@ -25,7 +27,7 @@ def _find_alternatives(sequence: Any) -> frozenset[bytes]:
             candidates += [
                 _find_alternatives(body) for _, added_flags, _, body in arguments if not added_flags
             ]
-    return max(candidates, key=lambda literals: min(map(len, literals)))
+    return max(candidates, key=lambda literals: min(_SUFFICIENT_SIZE, *map(len, literals)))
 
 
 @lru_cache(maxsize=1024)
