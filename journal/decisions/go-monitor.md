@@ -22,7 +22,7 @@ The stub answers the polls of an epoll set without ready watches, and its slots 
 | Polls and reads in the stub | 0.97 | 0.94, 1.04 |
 | Both, with the changes to [logs](log-filter.md) | 1.65 | 1.19, 1.26 |
 
-The host was loaded, and ratios within 0.06 of 1 are noise. The calls of 16 CometBFT nodes fell from 75,944 to 62,608 with the first change, and to
+The host was loaded, and ratios within 0.06 of 1 are noise. The calls of 16 CometBFT nodes fell from 76,535 to 62,608 with the first change, and to
 43,951 with the second. The second has no measurable gain by itself, since a call still raises `SIGSYS` and the stub's log is replayed in Python.
 
 ## What failed
@@ -34,6 +34,6 @@ The host was loaded, and ratios within 0.06 of 1 are noise. The calls of 16 Come
 
 ## Not built: a compiled dispatcher
 
-After these changes the supervisor takes 55 to 60% of a search, and its profile is flat. Dispatch, the scheduler, futexes, sleeps and epoll together
+After these changes the supervisor takes about 55% of a search, and its profile is flat. Dispatch, the scheduler, futexes, sleeps and epoll together
 are about 18% of that, so compiling all of them could gain 1.1. Their state would have to move into C memory, which snapshots, hooks, suspensions and
 the debugger all use. The largest other items are the context switches (13%), files (12%) and the parsing of HTTP responses (3 to 10%).

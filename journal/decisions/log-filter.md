@@ -17,9 +17,9 @@ gossip. Formatting them took 13% of a run, and matching them 17%. The daemon's l
 | Derive the dropped messages from the patterns | Impossible, since a pattern can match the fields of any message. |
 
 The first two are built. The filter is part of the description, and so of the build's digest: stored bundles keep their logs and digests. Findings
-are confirmed with it, because fewer writes change the schedule. It drops only what the daemon's default level drops too.
+are confirmed with it, because fewer writes change the schedule. CometBFT's filter drops only what its default level drops too.
 
-The jump replaces Go's stack check, so that hooks and breakpoints, which start after that check, need not know of it. The executable's file
+The jump replaces Go's stack check, so that hooks, which start after that check, need not know of it. The executable's file
 keeps its bytes, since Go's protobuf library hashes it.
 
 ## What failed

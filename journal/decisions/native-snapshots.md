@@ -23,7 +23,7 @@ reachable again once it has been executed.
   outlive a task, and decide by the host's clock and memory. The cost is that the search's scheduler cannot see which stages are cheap.
 - **Pending calls are values.** The prototype pickled closures, cell by cell. Now a closure in a node's state is an error, and blocked calls
   are bound methods. A rule's request is still a generator while it is in flight, and its node is not saved meanwhile. That cost 50 to 67
-  saves of about 220 in a unit of etcd.
+  of the 210 to 270 saves in a unit of etcd.
 - **The last height and the triggers on files are not part of the key.** Triggers are matched outside the node. `LastHeight` records the
   highest height that the node has compared with the last one. The prototype guessed that from the finalized height, which a query that skips
   heights can exceed.
