@@ -45,4 +45,6 @@ still counts the entry, and no read returns it. It can only mean one copy fewer,
 - A test that changed one digit of a file name made a segment feign 2⁴⁰ entries and hide its neighbors. Names now have a checksum.
 - Catch-up seals between pages, or it would fill the database. At first, that also made it wait for the whole migration of an old store.
 
-**Not done.** The first start on an old store still reads that store once. A node must know all its tombstones before it votes, and only a full read finds them.
+An unsealed store of 0.4 GB migrated under real processes, while one of them was killed three times. The slowest append to that node meanwhile took 0.74 s.
+
+**Not done.** Until its migration has ended, each start on an old store still reads the unsealed part: 18 to 23 s in that run. A node must know all its tombstones before it votes, and only a full read finds them.
