@@ -29,8 +29,8 @@ patch of NATS issue 6888. The thresholds were tuned on these same hits.
 |---|---|
 | Lines that 80% of the failing runs have, instead of all | More noise: on NATS, the best-separated form matched its own group at 88 to 91% instead of 91 to 93%, and nothing else improved. |
 | Every line, weighted by the passing runs that lack it | A restart has over 1,000 lines, so one form of another bug matched hits of 6888 at 70 to 100%. |
-| **At most three lines of a function, and the best 300** | One form of 6888 is within 4% of 12 hits, which all pass with its patch, and 15% or more from all others. A second group, which truncates its log, is 60% or more from every hit outside it. |
-| Causes are similar if the lighter one is half covered | The form with only a restart's lines joined 6888's group. Both directions are now needed: three forms of 6888 share 64 to 74%, two of the truncation 63 and 77%, and other pairs at most 47% in one direction. |
+| **At most three lines of a function, and the best 300** | One form of 6888 is within 4% of 12 hits, which all pass with its patch, and 15% or more from all others. A second group is 60% or more from every hit outside it. |
+| Causes are similar if the lighter one is half covered | The form with only a restart's lines joined 6888's group. Both directions are now needed: three forms of 6888 share 64 to 74%, two of the second group 63 and 77%, and other pairs at most 47% in one direction. |
 
 One minimization ended with no line that most passing runs lacked. That cause was within 4% of 11 hits of at least two bugs. Such a cause now has a
 minimum distance, so that its hits stay worth an analysis.
@@ -43,6 +43,9 @@ duplicates, in four classes of distance for each cause. The coordinator analyzes
 Once builds have a hit, no stall can change their verdict, so the search tests one in 50 and stores the others for later builds. Before
 the first hit, every stall is still tested, because a waiver must see each cause.
 
+The replays of a daemon's finding were two tasks, because their count came from a WebAssembly event's cost. They are now up to 16. That only
+shortens the wait: each further process takes several core-seconds to start, which one executor pays for nothing. The gain in wall time was not measured.
+
 A hit with the lines of a stored self-disagreement is counted without the test of up to 12 runs. That test was a quarter of the search of etcd 3.5.
 A hit without those lines is still tested, and counted if it disagrees: a wrong description has no specific lines, and must not become a finding.
 
@@ -51,3 +54,5 @@ A hit without those lines is still tested, and counted if it disagrees: a wrong 
 Lines are ranked by the passing runs that lack them. That finds where a failing run differs, which was the deletion of the stream for NATS 6888,
 and the check of a compacted revision for etcd 18667. The fixes of both are in callers that run in every scenario, and so are not traced.
 Tracing all blocks would not help, since those lines are in the passing runs too. Tiny helpers led most lists, so a function gets a bonus for its size.
+
+Of three saved public bugs, none had its fixed function among the first three locations. The minimized form of etcd 14571 had it third.

@@ -46,3 +46,18 @@ A scenario for etcd issue 14571 had no symptom in 5 of 5 seeds.
 1. etcd 3.5.5 has no option for the entries that it keeps for slow followers, so it never sent a snapshot. After a restart of the other members it does,
    in 4 of 4 seeds. A graceful restart of the others does the same for NATS, in 3 of 3 seeds against 0 of 4. Before, 1 of 24 forking runs of NATS had a stream's catch-up.
 2. The member then refused every write, and so only lagged. One later write by another user forked it. A lag is therefore followed up once.
+
+## Does it pay?
+
+Not shown. The search alone ran on etcd 3.5.4 at 57a06526, with and without coverage at the same time, for 300 core-seconds each. The machine had three to four
+times as many runnable processes as cores, so only two seeds finished. Cells are the core-seconds to the first hit.
+
+| Hit | On: seed 21; 22 | Off: seed 21; 22 |
+|---|---|---|
+| A lost write on one node, as in issue 14370 | 236; none | 55; none |
+| A fork after a defragmentation that the patch of pull 14685 removes | None; 167 | 238; none |
+| Runs | 278; 224 | 285; 139 |
+
+Both bugs are two steps deep, and the unguided series aims at requests and file operations already. A small test daemon whose bug needs a crash within
+its recovery took a median of 7 runs either way, over 11 seeds. Feedback can only pay on deeper bugs, and in campaigns whose corpus has stopped growing: at 300 core-seconds,
+a third to a half of all runs are still new. The comparison needs trials of hours.

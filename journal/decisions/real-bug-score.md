@@ -47,7 +47,7 @@ were read as excerpts, and the CometBFT advisories through their fix and the Go 
 | A log pattern for each bug | Most forks log nothing. |
 | **The form passes with the bug's fix alone** | A counterfactual. It needs a patch for each bug, of 1 to 15 lines. |
 
-A patch can change the timing too. So the two runs must have equal events until the last fault, or a sign test over up to 48 other
+A patch can change the timing too. So the two runs must have equal events until the last fault, or a sign test over up to 96 other
 seeds must show at the 1% level that the symptom is rarer. Otherwise the form is `unconfirmed`, and does not count. The form's own seed
 is no sample, because it was selected for its result. The test is repeated after each seed, so its real error rate is somewhat higher.
 
@@ -56,9 +56,12 @@ is no sample, because it was selected for its result. The test is repeated after
 | A written scenario of the bug, for etcd 14382, 14685, 17780 and 18667, and NATS 6888 | Counted |
 | The scenario of etcd 18667, with an unrelated patch | `other bug` |
 | A scenario of the withheld etcd fork, in the trials of etcd 18667 and 20271 | `other bug` in 6 of 6 |
-| A written scenario for etcd 14370, which crashes a single member at its reply | No symptom in 150 seeds |
+| A written scenario for etcd 14370, which crashes a single member at its reply | No symptom in 150 seeds. With syncs of 3 ms, the second seed counted. |
+| A written scenario for etcd 14571: an outage, authentication, a restart of the others, and a later write | Counted |
+| A written scenario for NATS 6459, with a graceful stop at three times within a stream's catch-up | No symptom in 3 seeds |
+| A campaign's form of etcd 14685, whose crash starts at one node's candidacy | `unconfirmed` with 48 other seeds. Counted once half of the seeds start faults at their delay after the last request, measured on each build. |
 
-The other 11 patches apply and build, but no scenario has tested them. A wrong one would turn a saved bug into `other bug`.
+The other 9 patches apply and build, but no scenario has tested them. A wrong one would turn a saved bug into `other bug`.
 
 ## Results at 8 core-minutes for each bug
 
@@ -78,7 +81,7 @@ its reports take time from the trials of other etcd bugs.
 |---|---|
 | etcd 14382, 14685, 17780; NATS 6888 | Only time: a scenario for the bundled description exists |
 | etcd 13766, 14370, 20271 | A race between goroutines, and for two of them a crash within it |
-| etcd 14571 | Enabled authentication, which the description omits |
+| etcd 14571 | Enabled authentication, which the description then omitted |
 | NATS 5939, 6944, 7424 | Several faults during a catch-up |
 | NATS 6459 | A graceful stop during a catch-up |
 | CometBFT ASA-2024-011, ASA-2025-003 | Edited messages |
