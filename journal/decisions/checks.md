@@ -72,6 +72,7 @@ Then 80% of the workers and the scheduler were killed at once, and returned toge
 |---|---|---|---|
 | 200 | 98% busy at first. One second, 18 s later, was below 90%, for an unknown reason. | After 50 s | 0 of 838 |
 | 400 | At least 99% busy throughout | After 57 s | 0 of 1,580 |
+| 1,000, without earlier checks (2e4a17e0) | At least 97% busy throughout | After 182 s. It first reached 91% after 135 s, and fell to 46% in between; the cause was not examined. | 0 of 1,613; p99 916 ms |
 
 Two earlier runs with 1,000 workers never got past their start. The processes needed more than the three cores, of which the host took up to 70%. They did show that workers
 with empty caches got one build each in turn, so that none worked for the first 64 s. The worker that lacks the fewest builds now comes first.
