@@ -55,3 +55,9 @@ In the current version's runs, 473 rules gave 532 suspensions.
 | `python -m benchmarks.score real`, seed 1 | Core-seconds | Result |
 |---|---|---|
 | etcd 13766 | 1,261 | Hit, but not saved. The stage had 106 core-seconds. The budget ended with 6 analyses and 7 confirmations unfinished. |
+| etcd 14370 and 20271 | Under 720 | Stopped after 34 and 22 scenarios, while 2 and 11 confirmations used the CPU. No result. |
+
+The stage alone, with seed 2, found neither of those two: no lost write in 180 runs on 3.5.4, and nothing in 240 runs on 3.5.22. Three of the runs on 3.5.4
+failed to recover a backend, and one diverged; those were not traced. Issue 14370 needs a single node, and a crash after the reply of a checked write.
+Issue 20271 needs a defragmentation during a suspension in the installation of a snapshot. Surveys are only the first scenarios of a series, so few have either.
+Taking them from the corpus of new code should help, and was not tried.
