@@ -22,6 +22,10 @@ Lodestar's start went into the KZG setup, its signature workers and module resol
 about halved a run. Node.js's compiler flags gained nothing. With 4 nodes, the step cache repeats a run in up to 2 seconds and branches
 one in 3 to 25. With 16 nodes and 3 GiB of cache it gained nothing: 170, 155 and 174 core-seconds, against a target of 100.
 
+Second runs at 16 and 64 nodes had equal digests. A campaign on a wrong whistleblower reward in Prysm named Prysm in its second scenario, and had
+minimized the report within 1,430 core-seconds. Starting from the smallest cluster, the minimizer reached 2 nodes and 1 rule in 97 seconds,
+and ended after 321.
+
 ## Decision
 
 - Budgets come from one measured run, which is cached on disk for a daemon with a slow start.
