@@ -73,3 +73,4 @@ At 660ec011, a cluster ran two daemons through the command line. Each campaign h
 | daemons/test_daemon_fixes.py: `daemon_that_follows_the_old_run_...[true_fix]` | `weak_evidence` |
 | native/test_moved_reports.py: `fix_need_not_read_the_invalid_record_of_the_old_build` | `weak_evidence` |
 | raft/test_old_releases.py: `fix_..._although_the_next_release_writes_at_other_heights` | `untested_trigger` |
+| third_party/test_third_party_plugin.py: `campaign_finds_the_bug_and_the_fix_removes_it` | `untested_trigger`, in `handle_message`, which the fix does not change. The test also accepts `fixed`, since the search selects its fork. |
