@@ -206,15 +206,16 @@ def test_etcd_keeps_answering_with_authentication_and_after_a_restart(create_clu
     assert etcd.find_times(2, "user name is empty")[-1] > etcd.crashes[0].time_ms
 
 
-def test_rolling_upgrade_restarts_every_node_into_the_new_release(raft):
+def test_rolling_upgrade_restarts_every_old_node_into_the_new_release(raft):
     upgrade = raft.old, raft.new
     assert raft.campaign.search.upgrades == (upgrade,)
     generator = Generator(Random(1), raft.simulator.protocol, tuple(raft.builds), raft.campaign.search)
     scenario = add_rolling_restart(generator, raft.create_scenario(heights=3), 2, upgrade)
     result = raft.run_scenario(scenario)
-    assert scenario.clients == (raft.old,) * 4
-    assert sorted(crash.node for crash in raft.crashes) == [0, 1, 2, 3]
-    assert all(raft.find_times(node, "sends SIGTERM") for node in range(4))
+    old_nodes = [node for node, client in enumerate(scenario.clients) if client == raft.old]
+    assert len(old_nodes) == 3
+    assert sorted(crash.node for crash in raft.crashes) == old_nodes
+    assert all(raft.find_times(node, "sends SIGTERM") for node in old_nodes)
     assert list_fired_upgrades(scenario, result.fired_rules) == {upgrade}
 
 

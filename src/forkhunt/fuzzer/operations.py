@@ -37,8 +37,10 @@ def add_rolling_restart(
     random, clients = generator.random, list(scenario.clients)
     nodes = shuffle_nodes(random, range(len(clients)))
     if upgrade is not None:
-        releases = {*generator.list_releases(upgrade[0]), upgrade[1]}
-        nodes = [node for node in nodes if clients[node] in releases]
+        releases = generator.list_releases(upgrade[0])
+        # If the target is a client of its own, one node keeps it, so that every client starts on some node.
+        other_nodes = [node for node in nodes if clients[node] == upgrade[1] not in releases]
+        nodes = [node for node in nodes if clients[node] in releases or node in other_nodes[1:]]
         for node in nodes:
             clients[node] = upgrade[0]
     # A step of one height restarts a node before the previous one has caught up.
