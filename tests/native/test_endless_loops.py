@@ -1,5 +1,6 @@
 """With default limits, an endless loop forbids `clean`, and its scenario reaches the user."""
 
+import json
 import re
 
 import pytest
@@ -11,6 +12,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer import regressions
 from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.thread_stage import ThreadStage
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Crash, Match, Skew
 from forkhunt.model.scenario_codec import encode_scenario
@@ -111,6 +113,15 @@ def test_error_of_a_campaign_names_a_scenario_that_reproduces_it(tmp_path, capsy
     assert "unsupported system call: fork" in capsys.readouterr().err
 
 
+def test_thread_stage_searches_a_stripped_build(tmp_path):
+    run = run_daemon(tmp_path, "fork skew")
+    assert not run.simulator.runtimes["a"].image.function_table.functions
+    stage = ThreadStage(create_unit(run))
+    for _ in range(10):
+        stage.run_iteration()
+    assert stage._surveys
+
+
 def test_scenario_of_an_error_is_kept_for_later_releases(tmp_path):
     run = run_daemon(tmp_path, "fork restart")
     engine, scenario = LocalEngine(run.simulator), encode_scenario(add_rules(run, CRASH))
@@ -119,3 +130,21 @@ def test_scenario_of_an_error_is_kept_for_later_releases(tmp_path):
     assert engine.take_observations().hit_scenarios == (scenario,)
     rerun = engine.rerun(RerunRequest((scenario,), run.simulator.digests))
     assert rerun.statistics.rejected_scenario_count == 1
+
+
+@pytest.mark.slow
+def test_later_releases_in_a_cluster_rerun_the_scenario_of_an_error(tmp_path, capsys):
+    def run_release(number, scenario_count, *, is_fixed=False):
+        (directory := tmp_path / str(number)).mkdir()
+        path = run_daemon(directory, f"fork restart {number}").campaign_path
+        if is_fixed:
+            path.write_text(path.read_text().replace("BUILD", "FIXED_BUILD"))
+        options = ["--data-dir", str(tmp_path / "data"), "--jobs", "1", "--scenarios", str(scenario_count)]
+        exit_code = run_command(["run", str(path), *options, "--details", "--json"])
+        output = json.loads(capsys.readouterr().out)
+        return exit_code, {reason["code"]: reason["message"] for reason in output["reasons"]}
+
+    assert "unsupported system call: fork" in run_release(1, 50)[1]["quarantined"]
+    # Only a stored scenario can give this reason.
+    assert "rejected" in run_release(2, 1)[1]
+    assert run_release(3, 20, is_fixed=True) == (0, {})

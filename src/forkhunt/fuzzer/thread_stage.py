@@ -71,7 +71,9 @@ def _decode_bitmap(bitmap: bytes) -> list[int]:
 
 
 def _encode_bitmap(table: FunctionTable, names: set[str]) -> bytes:
-    return zlib.compress(np.packbits([function.symbol in names for function in table.functions]).tobytes())
+    # A stripped build has no functions, and numpy takes an empty list for floats.
+    bits = np.array([function.symbol in names for function in table.functions], bool)
+    return zlib.compress(np.packbits(bits).tobytes())
 
 
 @lru_cache(maxsize=1 << 14)
