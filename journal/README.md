@@ -49,24 +49,42 @@ Entries describe the project as it was on their date.
 | 2027-01-08 | [Traffic and storage that do not grow with hits](decisions/hit-storage.md) |
 | 2027-01-08 | [What `clean` has to account for](decisions/gate-evidence.md) |
 | 2027-01-09 | [One mechanism for each job](decisions/one-mechanism.md) |
+| 2027-01-10 | [A check is no campaign](decisions/checks.md) |
+| 2027-01-10 | [A coordinator's costs against age](decisions/costs-against-age.md) |
+| 2027-01-10 | [A fix must leave no untested trigger, and frequent hits must be the item's own](decisions/untested-triggers.md) |
 | 2027-01-10 | [A halt that all builds share blocks by default](decisions/shared-halts-block.md) |
+| 2027-01-10 | [A restart while another storage node is down](decisions/exclusion.md) |
 | 2027-01-10 | [A score for public bugs of released daemons](decisions/real-bug-score.md) |
 | 2027-01-10 | [Accounting for every second of an executor](decisions/executor-time.md) |
 | 2027-01-10 | [An inconclusive fix is closed once](decisions/closures.md) |
 | 2027-01-10 | [Blame follows evidence, and a majority names nobody](decisions/blame-by-evidence.md) |
+| 2027-01-10 | [Causes and locations of a daemon's hits](decisions/daemon-causes.md) |
 | 2027-01-10 | [Checking acknowledged writes](decisions/lost-writes.md) |
+| 2027-01-10 | [Costs, budgets and memory of Ethereum runs](decisions/ethereum-costs.md) |
+| 2027-01-10 | [Coverage as feedback for daemons](decisions/daemon-feedback.md) |
 | 2027-01-10 | [Coverage of native builds, by breakpoints](decisions/breakpoints.md) |
+| 2027-01-10 | [Edited messages at a daemon's send function](decisions/message-edits.md) |
+| 2027-01-10 | [Fewer round trips: Go's monitor thread, empty polls and long reads](decisions/go-monitor.md) |
 | 2027-01-10 | [Graceful stops, membership and logins for described daemons](decisions/operator-actions.md) |
+| 2027-01-10 | [Images, bisection, the debugger and regression tests](decisions/from-an-image-to-a-debugger.md) |
+| 2027-01-10 | [Log lines that no pattern needs](decisions/log-filter.md) |
+| 2027-01-10 | [One bounded regression set for each protocol](decisions/regression-set.md) |
 | 2027-01-10 | [One description for all releases of a daemon](decisions/one-description-for-all-releases.md) |
 | 2027-01-10 | [One revision for what a daemon observes](decisions/behavior-revisions.md) |
 | 2027-01-10 | [One test of a fix, which needs strong evidence](decisions/test-of-a-fix.md) |
+| 2027-01-10 | [Pruning, and checkpoints that outlast an upgrade](decisions/pruning.md) |
 | 2027-01-10 | [Prysm and Lodestar as a bundled target](decisions/ethereum-target.md) |
+| 2027-01-10 | [Races, by suspending one thread](decisions/thread-suspensions.md) |
 | 2027-01-10 | [Requests as scenario rules](decisions/request-rules.md) |
 | 2027-01-10 | [Scheduling costs what the active work costs](decisions/active-work.md) |
+| 2027-01-10 | [Sealed segments](decisions/segments.md) |
 | 2027-01-10 | [Sets of builds retire](decisions/retirement.md) |
+| 2027-01-10 | [Snapshots and a step cache for daemons](decisions/native-snapshots.md) |
+| 2027-01-10 | [The executable specification as Ethereum's reference model](decisions/ethereum-reference-model.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
 | 2027-01-10 | [What remains of the wrong answers known at 7df98ba](decisions/state-of-the-known-bugs.md) |
 | 2027-01-10 | [Where a campaign's time goes on a real fleet](decisions/where-the-time-goes.md) |
+| 2027-01-10 | [Where the CPU time of daemons goes](decisions/daemon-profile.md) |
 
 ## Independent checks
 
@@ -278,9 +296,12 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [`clients pack` stored the distribution's library](bugs/packed-wrong-library.md) |
 | 2027-01-09 | [`query` rounded JSON numbers](bugs/rounded-json-numbers.md) |
 | 2027-01-09 | [`round-total-4096` was `clean`: a miss, and no dropped observation](bugs/missed-round-total.md) |
+| 2027-01-10 | ["No majority in 2 s" in tests of restores](bugs/collections-stalled-test-clusters.md) |
 | 2027-01-10 | [A busy loop and the depth of a recursion depended on the host](bugs/limits-of-the-host.md) |
 | 2027-01-10 | [A daemon that contradicted itself was blamed on every build](bugs/contradiction-blamed-on-every-build.md) |
 | 2027-01-10 | [A daemon that stopped answering its query got no report](bugs/unanswered-heights.md) |
+| 2027-01-10 | [A fix for round 0 alone passed](bugs/partial-fix-for-round-0.md) |
+| 2027-01-10 | [A fleet waited for seven rechecks, and compiled only afterward](bugs/idle-start-of-a-campaign.md) |
 | 2027-01-10 | [A late copy of a start cost a campaign its turn](bugs/late-copy-of-a-start.md) |
 | 2027-01-10 | [A later fault decided the blame for a deviation](bugs/blame-for-a-later-fault.md) |
 | 2027-01-10 | [A long campaign collapsed, because applying a unit grew with its part number](bugs/part-number-masks.md) |
@@ -299,6 +320,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |
 | 2027-01-10 | [Every verdict waited for minimizations that had the smallest share](bugs/minimizations-in-a-small-share.md) |
 | 2027-01-10 | [Explanations that marked the wrong step](bugs/explanations-of-the-wrong-step.md) |
+| 2027-01-10 | [Five more ways to a wrong `clean` or `fixed`](bugs/wrong-answers-that-remain.md) |
 | 2027-01-10 | [Kept bugs that passed the new test of a fix](bugs/kept-bugs-that-passed-the-new-test.md) |
 | 2027-01-10 | [Old copies of all directories gave a stale `clean`](bugs/old-copies-of-all-directories.md) |
 | 2027-01-10 | [Requests waited for minutes inside one client](bugs/lock-convoy-in-the-client.md) |
@@ -306,8 +328,10 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The fix of a bug behind a slow step was never accepted](bugs/fix-behind-a-slow-step.md) |
 | 2027-01-10 | [The fleet benchmark crashed, and hid the cost of age](bugs/fleet-benchmark-hid-the-age.md) |
 | 2027-01-10 | [The marker hid lost writes, and missing keys invented them](bugs/marker-hid-lost-writes.md) |
+| 2027-01-10 | [The search around earlier items took 23% of a campaign](bugs/share-of-earlier-items.md) |
 | 2027-01-10 | [The simulator's gaps were reported as failures of clients](bugs/simulator-gaps.md) |
 | 2027-01-10 | [The subjects of waivers hashed English messages](bugs/waiver-subjects-hashed-text.md) |
 | 2027-01-10 | [The sync of a range made the whole file durable](bugs/range-syncs.md) |
+| 2027-01-10 | [The timer slack of NATS erased its jitter](bugs/timer-slack-erased-jitter.md) |
 | 2027-01-10 | [The waiver of a failure covered another bug in the same code](bugs/waiver-of-a-failure-covered-another.md) |
 | 2027-01-10 | [Two gaps around the index of active work](bugs/gaps-in-the-activity-index.md) |

@@ -7,23 +7,32 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| No kept bug is `fixed`, in 200 pairs of releases | **Missed:** 1 of 110, a partial fix. There were 255 pairs: 225 WebAssembly, 22 raftkv, 8 through a cluster. A first run passed 5 of 12 partial fixes, and two mutations were then added for them, so this is a tuned result. [A tester](checks/tester-fixes.md) then found more kept bugs that passed: four kinds were fixed, and two remain. | 046857b8, 89becf25, b2fbb964 | `python -m benchmarks.releases` |
-| 95% of true fixes of WebAssembly builds need no closure | 83 of 86 (96.5%). Through a cluster, 1 of 2. This precedes a stricter rule for timing evidence, which can lower it. | The same | The same |
-| The daemons' share | raftkv: 3 of 8. The real fixes of etcd 3.5.6, etcd 3.5.14 and NATS 2.10.29 were all inconclusive. | The same; ff4cf203 | The same; `replay --builds` |
-| No second decision | 0 of 49 | The same | The same |
+| No kept bug is `fixed`, in 200 pairs of releases | 0 of 87 kept bugs, in 205 pairs: 191 WebAssembly, 6 raftkv and 8 through a cluster. The run was stopped before its 255 pairs. The result is tuned: earlier runs passed partial fixes (5 of 12, then 1 of 110), and so did [a tester](checks/tester-fixes.md), and the rules were changed for those. | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
+| 95% of true fixes of WebAssembly builds need no closure | 72 of 74 (97%). Through a cluster, 2 of 2. | The same | The same |
+| The daemons' share | raftkv: 0 of 3, and 3 of 8 under the earlier rules. The real fixes of etcd 3.5.6, etcd 3.5.14 and NATS 2.10.29 were all inconclusive. | The same; ff4cf203 | The same; `replay --builds` |
+| No second decision | 0 of 39 | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
+| A daemon goes from `blocked` to `clean` with one closure | Yes, for etcd 3.5.5 to 3.5.6 and for raftkv. A submitted scenario showed each bug, and each campaign had 4 generated scenarios. | 660ec011 | `campaign start`, `campaign submit`, `gate`, `findings close` |
 | No test of one fix takes over 30 core-minutes | At most 69 CPU s in the benchmark, and 558 for NATS | ff4cf203 | `replay --builds` |
-| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s on 4 cores | 89becf25 | `replay BUNDLE --builds new.toml --jobs 4` |
+| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s on 4 cores, under the earlier rules. It now needs a closure. | 89becf25 | `replay BUNDLE --builds new.toml --jobs 4` |
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
 | No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. | 6793849b | `python -m benchmarks.blame` |
 | Stored data of earlier releases opens whole | Yes | CI | `pytest tests/cluster/test_stored_waivers.py tests/gate/test_stored_data_directory.py tests/formats` |
-| `make demo` passes 20 times in a row | **Not shown.** Three early runs passed. At 6293baf3, 2 of 4 failed, for [one wrongly blamed report](bugs/blame-for-a-later-fault.md). After that fix, 5 of 5 passed. | 04fa1e55 to 56b0c329 | `make demo` |
+| `make demo` passes 20 times in a row | **Not shown.** Three early runs passed. At 6293baf3, 2 of 4 failed, for [one wrongly blamed report](bugs/blame-for-a-later-fault.md). After that fix, 7 of 7 passed. | 04fa1e55 to dab0c09a | `make demo` |
 
 ## The fleet
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | Where the time goes, at full size | [The table](decisions/where-the-time-goes.md), on 500 real machines: 4.1 and 2.07 times the limit | a0901964 | `benchmarks/fleet_timeline.py record` |
-| 1,000 x 64 executors: 95% useful work, gate p99 under 100 ms | **Not shown.** With simulated workers on 4 contended cores, hours 1, 8, 32 and 72 were 91.5, 80.5, 93.2 and 97.7% busy. A standby's gate had a p99 of 258, 623, 614 and 242 ms, and the scheduler's refused 83% in hour 8. 7df98ba refuses all queries in hour 32. | 1500ae50 | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
+| 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | 99.7, 94.4, 98.5 and 95.7%, nearly all of it search, so **hour 8 misses**. The workers were simulated, and the servers shared 4 contended cores. | Just before 646cc24e | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
+| The gate's p99 is under 100 ms in those hours | **Not shown.** A standby had 217, 526, 426 and 614 ms, and the scheduler 318, 1,197, 499 and 1,219 ms. There were refusals only while the fleet connected. | The same | The same |
+| Costs do not grow with age | A result takes 1.2 to 1.4 ms, a pass 2.4 to 3.0 ms and a verdict 0.33 to 0.36 ms, in all four hours ([details](decisions/costs-against-age.md)) | af023b26 | `python benchmarks/fleet_costs.py` |
+| The next release spends at most 5% of its CPU on earlier items | 891 core-seconds after hour 72, which is 0.15% of that campaign. The search around earlier items takes 4.6%, and took 35%. | Just before 646cc24e | `python benchmarks/cluster_fleet.py --hours 72 --steps next-release --seconds 20 --no-peers` |
+| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint; 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
+| A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
+| The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
+| 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return | 2e4a17e0 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
+| A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 400 x 64 simulated executors: the budget and 17 s, on 11.1%. **Not run** at 1,000 or after 27 releases. With real builds on three cores, a base with a frequent bug took 110 s for a budget of 20 s, which **misses**. | 2e4a17e0, b3cedd38 | `python benchmarks/elastic_fleet.py --agents 400 --hours 72 --releases 1 --checks 182500 --check-count 40 --burst 30` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
 | The long history check exits with 0 | Exit code 0: no violation in 146,163 requests and 200 faults, and a worst failover of 0.79 s. Two earlier runs (b1666fd0, 858a3f3c) exited with 1, for unfinished cycles and once a failover of 99 s, without a violation. [checks/cluster.md](checks/cluster.md) has every run. | 361107f5 | CONTRIBUTING.md, "The history check" |
 
@@ -31,18 +40,43 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| 80% of the set `real`, in 2 core-hours each | Measured only at **8 core-minutes** each, with one seed: 1 of 16 (forks 1 of 11, failures 0 of 5) | 7df98ba and 3d1dd1ad | `python -m benchmarks.score real --core-hours 0.1334 --jobs 1` |
-| The fixed function is among the first three locations | 0 of 1 | The same | The same |
+| 80% of the set `real`, in 2 core-hours each | **Not measured at that budget.** Ten of the 16 bugs had a trial of at most 36 core-minutes, and 5 were saved: 2 forks and 3 failures, one of those with a second seed. [docs/benchmarks.md](../docs/benchmarks.md) has each trial. With 8 core-minutes each, 7df98ba saves 1 of 16. | 79436b56 to 5eb4c5b5 | `python -m benchmarks.score real --bugs NAME --core-hours 0.4 --jobs 1` |
+| Coverage halves the median time to a bug | **Not shown:** two seeds of 300 core-seconds gave 2 first hits on either side | 57a06526 | The same, with `--search feedback.coverage=false` |
+| The fixed function is among the first three locations, for half | **Missed:** 1 of 5 | The same | The same |
+| Edited messages find both CometBFT advisories | Saved at 846 and 364 core-seconds, with 100 of 100 replays. The stage alone reported nothing in 420 runs of CometBFT 0.40.1. | 3083a9a4 | `python -m benchmarks.score real --bugs cometbft-asa-2024-011 cometbft-asa-2025-003 --jobs 2 --core-hours 0.6` |
+| Suspensions find races | A Go and a C fixture: found and minimized, and 0 of 100 seeds without. **No race of etcd was saved:** 13766 was hit, and the stage alone missed 14370 and 20271. | 606feb2f, 5eb4c5b5 | `pytest tests/native/test_thread_suspensions.py`; [thread-suspensions.md](decisions/thread-suspensions.md) |
 | Ordinary campaigns with request templates, on etcd 3.5.4 and 3.5.5 | Pull 14685 and issue 18667 with both seeds, and issue 14370 with one, in about 15 core-minutes. Issue 17780 was missed. The hits are model-labelled, and not scored. | 21c06f5e to a4071ca2 | `forkhunt run` on the bundled description |
 | Coverage leaves digests unchanged | Equal for etcd, and for Go, Rust and C programs | a0901964 | `pytest tests/native/test_native_coverage.py`; [breakpoints.md](decisions/breakpoints.md) |
 | No false `busy loop` with `GOMAXPROCS=4` | 0 of 20 etcd runs; 7df98ba has 5 | 63a2cc42 | [spin-loops.md](decisions/spin-loops.md) |
+
+## The speed of daemons
+
+Each row is the median and range of three alternating runs on one core, against 7df98ba. The commands are those of `benchmarks/daemon_speed.py`.
+
+| Target | Result | Commit | Command |
+|---|---|---|---|
+| A search takes 3 times less CPU | **Missed:** CometBFT 1.19 (1.10 to 1.20), etcd 1.61 (1.51 to 1.61) | c086420b | `record`, then `replay` |
+| A branch at height 50 takes 6 times less | **Missed:** 5.28 (5.17 to 5.32) | 7e561aae | `branch --heights 50` |
+| 16 CometBFT nodes take half of the CPU of the bare host | **Missed:** 0.61 (0.59 to 0.73) on the loaded host, and an estimated 0.85 on a quiet one | 7e561aae | `plain --nodes 16` |
+| 64 nodes take 3 times less | **Missed:** 2.36 (2.14 to 2.41) | 7e561aae | `plain --nodes 64` |
+| Minimizing takes 2 times less | **Missed:** 1.97 (1.11 to 2.62) over seven forks, with one alternation each | Just before 7e561aae | `minimize` |
+| Cached and uncached runs are equal | Yes | CI | `pytest tests/daemons/test_step_cache.py tests/native/test_cached_hooks.py` |
+
+## After a finding
+
+| Target | Result | Commit | Command |
+|---|---|---|---|
+| An exported test fails on the faulty build, and passes on the correct one | For 10 of 10 seeded bugs | See [the decision](decisions/from-an-image-to-a-debugger.md) | `forkhunt regression-test export`, then `run` |
+| A bisection of 30 commits | 3.1 s, with builds that are only copied. It was not timed on a daemon. | The same | `forkhunt bisect` |
 
 ## Ethereum
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | Both clients propose finalized blocks, and recover from crashes | Yes, on 4 nodes: 209 core-seconds, 4.5 GiB | 6793849b | `forkhunt simulate`, with the faults of docs/ethereum.md |
-| 16 nodes with 1,200 validators, and 64 nodes, finalize with equal digests twice | Each finalized **once**: 406 core-seconds and 6.1 GiB; 1,298 core-seconds and 9.8 GiB | Before 23cc31a5; 448ec380 | `forkhunt simulate` |
-| A 16-node scenario takes at most 100 core-seconds | 406. Start-up is not shared yet. | The same | The same |
-| 300 unpatched scenarios give no report from the simulator | Only 10 ran: `clean`, in 3,451 core-seconds | 448ec380 | `forkhunt run --jobs 2 --scenarios 10` |
+| 16 nodes with 1,200 validators, and 64 nodes, finalize with equal digests twice | Met: 355 and 320 core-seconds with 2.7 GiB. The 64 nodes had 128 validators: 731 and 683 core-seconds with 5.9 GiB. | About a778284c | A script around `Simulator.run` |
+| A 16-node scenario takes at most 100 core-seconds | **Missed:** 162 and 170, or 126 and 139 from the step cache | About 4c9a3d22 | The same |
+| A 4-node minimization takes at most 4 minutes | **Missed:** 321 s for the minimizer, and 10 core-minutes for the command | About 4c9a3d22 | `forkhunt minimize` |
+| A planted bug goes from a campaign to `fixed` in 2 core-hours | **Not shown.** One bug of Prysm was named and minimized within 1,430 core-seconds. The test of its fix was stopped after 18 minutes without a verdict. The 100 replays did not run. | About 9e02b85d | `python -m benchmarks.score DIRECTORY --jobs 2`, then `forkhunt replay --expect fixed` |
+| 300 unpatched scenarios give no report from the simulator | **Missed:** about 35 ran, on changing descriptions. They gave no divergence, but 2 stalls, a false `fork_choice` report and an error of the generator, which were traced and corrected. | Several | A script around `Simulator.run` |
 | CI runs a mixed scenario with a planted bug | A divergence, with equal digests twice | CI | `pytest tests/ethereum` |
