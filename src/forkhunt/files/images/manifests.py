@@ -1,5 +1,6 @@
 """Finds the configuration and the layers of a container image, and verifies the digest of each."""
 
+import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Final, NamedTuple, TypeVar
@@ -125,6 +126,12 @@ def _read_image(manifest: _Manifest, get_object: Callable[[str, str, int], Path]
     return Image(configuration.config or Execution(), layers)
 
 
+def _get_layer_digest(name: str, uncompressed_digest: str) -> str:
+    """crane, ko and kaniko save a compressed layer, with its digest as its name."""
+    match = re.fullmatch(r"([0-9a-f]{64})\.tar\.gz", name)
+    return _DIGEST_PREFIX + match[1] if match else uncompressed_digest
+
+
 def read_local_image(find_file: FileFinder) -> Image | None:
     """Return the image of an OCI layout or of `docker save`, or None if the files are neither."""
 
@@ -134,8 +141,11 @@ def read_local_image(find_file: FileFinder) -> Image | None:
     if find_file("oci-layout") is not None:
         index = _decode_document(_require_file(find_file, "index.json"), _Manifest, "index.json")
         return _read_image(index, get_object)
-    if (path := find_file("manifest.json")) is None or not path.read_bytes()[:64].lstrip().startswith(b"["):
+    if (path := find_file("manifest.json")) is None:
         return None
+    with path.open("rb") as file:
+        if not file.read(64).lstrip().startswith(b"["):
+            return None
     images = _decode_document(path, list[_SavedImage], "manifest.json")
     if len(images) != 1:
         raise InputError(f"expected one image in manifest.json, got {len(images)}")
@@ -145,7 +155,10 @@ def read_local_image(find_file: FileFinder) -> Image | None:
     names, digests = images[0].layers, configuration.rootfs.diff_ids
     if len(names) != len(digests):
         raise InputError(f"manifest.json has {len(names)} layers, and the configuration {len(digests)}")
-    layers = [_require_file(find_file, name, digest) for name, digest in zip(names, digests, strict=True)]
+    layers = [
+        _require_file(find_file, name, _get_layer_digest(name, digest))
+        for name, digest in zip(names, digests, strict=True)
+    ]
     return Image(configuration.config or Execution(), layers)
 
 

@@ -22,18 +22,26 @@ from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.errors import InputError
 
 # Rises when equal sources would give other builds.
-_PACKING_VERSION: Final = 1
+_PACKING_VERSION: Final = 2
 _DEFAULT_SEARCH_PATH: Final = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+_SHELL_NAMES: Final = ("sh", "ash", "bash", "dash")
 
 Progress = Callable[[str], None]
 
 
 def _find_entrypoint(tree: FileTree, execution: Execution, entrypoint: str | None) -> str:
-    name = entrypoint or next(iter(execution.entrypoint or execution.cmd or ()), None)
+    command = execution.entrypoint or execution.cmd or []
+    name = entrypoint or next(iter(command), None)
     if name is None:
         raise InputError("it has no entrypoint; set entrypoint to the path of the executable")
+    # A Dockerfile's shell form gives `sh -c`, and an init process ends its own options with `--`.
+    is_shell = posixpath.basename(name) in _SHELL_NAMES
+    if entrypoint is None and (is_shell or command[1:2] == ["--"]):
+        raise InputError(f"{name} starts another program; set entrypoint to the path of the executable")
     search_path = execution.get_variable("PATH") or _DEFAULT_SEARCH_PATH
-    directories = [execution.working_dir or "/", *(() if "/" in name else search_path.split(":"))]
+    # A container engine searches only PATH for a name without a slash.
+    directories = [execution.working_dir or "/"] if entrypoint or "/" in name else []
+    directories += () if "/" in name else search_path.split(":")
     for path in (posixpath.join("/", directory, name) for directory in directories):
         if tree.find_file(path) is not None:
             return tree.resolve_path(path)[0]
@@ -41,12 +49,13 @@ def _find_entrypoint(tree: FileTree, execution: Execution, entrypoint: str | Non
 
 
 def _list_included_files(tree: FileTree, path: str) -> Iterator[tuple[Path, str]]:
-    """A build has no links, so a link to a file becomes a copy."""
+    """A build has no links, so a link becomes a copy."""
     if tree.resolve_path(path)[1] is None:
         raise InputError(f"include: it has no file or directory {path}")
-    for file_path, _ in tree.walk_entries(path):
-        if tree.find_file(file_path) is not None:
-            yield Path(file_path.lstrip("/")), file_path
+    for file_path in tree.list_files(path):
+        if file_path.encode(errors="replace").decode() != file_path:
+            raise InputError(f"include: the name {file_path!a} is not valid UTF-8")
+        yield Path(file_path.lstrip("/")), file_path
 
 
 def _pack_tree(tree: FileTree, execution: Execution, source: BuildSource, root: Path) -> bytes:
@@ -126,6 +135,8 @@ def _identify_content(source: BuildSource, path: Path | None) -> str:
             "it does not exist. A registry reference needs its host and digest, as in HOST/NAME@sha256:DIGEST"
         )
     if path.is_dir():
+        if source.sha256 is not None:
+            raise InputError("sha256 needs a file, and this is a directory")
         # These name all other files by their digests.
         files = (path / name for name in ("index.json", "manifest.json"))
         return " ".join(compute_file_digest(file) for file in files if file.is_file())
