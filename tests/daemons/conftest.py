@@ -27,6 +27,11 @@ def store_daemon(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return build_daemon("store", tmp_path_factory.mktemp("store"))
 
 
+@pytest.fixture(scope="session")
+def stopping_daemon(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return build_daemon("stopping", tmp_path_factory.mktemp("stopping"))
+
+
 @pytest.fixture
 def store(store_daemon: Path, tmp_path: Path) -> StoreCluster:
     return StoreCluster(store_daemon, tmp_path)

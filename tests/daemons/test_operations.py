@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from described_cluster import DescribedCluster
 from msgspec import structs
 
 from forkhunt.builder.recipes import list_supported_upgrades
@@ -108,6 +109,23 @@ def test_daemon_without_a_handler_ends_at_sigterm(cluster):
     result = cluster.run(Crash(at=Match(height=2), nodes=(0,), grace_ms=50))
     assert (result.ending, result.failures) == ("finished", ())
     assert cluster.find_lines(0, "forkhunt: operator: the daemon ") == ["terminated by SIGTERM"]
+
+
+@pytest.mark.parametrize(
+    ("argument", "expected"),
+    [("exit", []), ("panic", ["exited with status 2: panic: close of closed channel"])],
+)
+def test_only_a_panic_after_sigterm_is_a_failure(stopping_daemon, tmp_path, argument, expected):
+    cluster = DescribedCluster(stopping_daemon, tmp_path)
+    cluster.write_campaign(argument)
+    result = cluster.run(Crash(at=select_finalization(2), nodes=(0,), grace_ms=50))
+    assert [failure.message.split("\n")[0] for failure in result.failures] == expected
+
+
+@pytest.mark.parametrize(("height", "expected"), [(2, False), (4, True)])
+def test_run_that_ends_within_a_grace_period_has_a_pending_restart(cluster, height, expected):
+    result = cluster.run(Crash(at=select_finalization(height), nodes=(0,), grace_ms=1000), heights=4)
+    assert (result.ending, result.fired_rules, result.has_pending_restart) == ("finished", {0}, expected)
 
 
 def test_joining_node_starts_at_its_rule_and_catches_up_from_a_snapshot(raft):

@@ -72,7 +72,7 @@ class RunResult(NamedTuple):
     quiet_round_count: int = 0
     # Only after a stall or lag without different values, if the fault budget held at every height.
     stalled_state: StalledState | None = None
-    # An honest node had finalized the last height, and was still down when the run ended.
+    # An honest node had finalized the last height, and was still down or stopping when the run ended.
     has_pending_restart: bool = False
     # The named log lines and the file operations of described daemons.
     events: tuple[DaemonEvent, ...] = ()

@@ -230,6 +230,17 @@ def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | 
     return StalledState(heights, rounds, weights, _count_injected_rounds(run, highest_height + 1))
 
 
+def _has_pending_restart(run: Run, nodes: Collection[int]) -> bool:
+    """Test whether one of `nodes` is down, or still within the grace period of a stop."""
+    memory = run.memory
+    if any(memory.statuses[node] == state.DOWN for node in nodes):
+        return True
+    rows = memory.rows[: memory["row_count"]]
+    is_pending = (rows["action"] == state.CRASH) & (rows["amount"] > 0) & (rows["end_time"] > memory["now"])
+    masks = rows[is_pending][["targets_low", "targets_high"]].tolist()
+    return any(mask[node >> 6] >> (node & 63) & 1 for mask in masks for node in nodes)
+
+
 def summarize_run(run: Run, reason: int) -> RunResult:
     """Return the result of `run`, which the kernel ended for `reason`."""
     memory = run.memory
@@ -281,7 +292,7 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         last_round=_get_last_round(run, heights) if ending in ("lag", "stall") else 0,
         quiet_round_count=_count_quiet_rounds(run, heights) if ending in ("lag", "stall") else 0,
         stalled_state=_read_stalled_state(run, heights) if ending in ("lag", "stall") else None,
-        has_pending_restart=ending == "finished" and bool((nodes["status"][is_counted] == state.DOWN).any()),
+        has_pending_restart=ending == "finished" and _has_pending_restart(run, heights),
         events=read_daemon_events(memory) if run.protocol.has_connections else (),
         code_steps=read_code_steps(memory, run.client_names) if run.protocol.has_connections else (),
         accepting_nodes=read_accepting_nodes(memory) if run.protocol.has_connections else frozenset(),

@@ -20,6 +20,7 @@ from forkhunt.model.events import (
     NO_TRIGGER,
     STOP_INPUT,
 )
+from forkhunt.model.failures import FATAL_LINE
 from forkhunt.model.member_requests import CHANGE_NAMES, Membership
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.console import Console
@@ -141,6 +142,9 @@ class Operator:
         """Return whether the daemon may end with `error`. A joining daemon then gets another attempt."""
         status = error.status if isinstance(error, ExitError) else None
         is_terminated = isinstance(error, SignalError) and error.number == signal.SIGTERM
+        # Go and Rust exit with a status after a panic, where C dies from a signal.
+        if status and FATAL_LINE.search(self._console.get_fatal_text()) and not self._is_refusal(error):
+            return False
         if self._is_stopping and (status is not None or is_terminated):
             self._log_line(f"the daemon {error}")
             return True

@@ -1,0 +1,3 @@
+module forkhunt/stopping
+
+go 1.26
