@@ -192,3 +192,10 @@ def test_webassembly_finding_continues_on_the_native_build(build_clients, tmp_pa
 def test_wrong_option_is_an_error(create_bundle, capsys, options, message):
     assert run_command(["debug", create_bundle("c"), "--listen", "127.0.0.1:0", *options]) == 2
     assert message in capsys.readouterr().err
+
+
+def test_continues_to_the_exit_of_a_graceful_stop_and_back(create_bundle):
+    rules = 'rules = [{ action = "crash", at = { time_ms = 150 }, nodes = [1], grace_ms = 50 }]'
+    commands = "continue", "info threads", "break compute_value", "reverse-continue", "print height"
+    _, output = run_gdb(create_bundle("c", rules=rules), *commands, options=("--node", "1", "--at", "1"))
+    assert list_values(output) == [1]

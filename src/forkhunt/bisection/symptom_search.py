@@ -4,12 +4,12 @@ import multiprocessing
 import signal
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ProcessPoolExecutor
 from functools import lru_cache
 from itertools import chain, count, islice
 from random import Random
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from forkhunt.files.bundle import Bundle
 from forkhunt.files.plugins import load_protocol
@@ -20,9 +20,14 @@ from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.fixes import list_recorded_runs
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import StepError
+from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.triage.detection.reports import identify_failure
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.verification.forms import FindingForm, Form, ReportForm
+
+_VALIDATION_TIMING_COUNT: Final = 3
+_PROGRESS_INTERVAL_S: Final = 5
 
 _Builds = tuple[tuple[str, Build], ...]
 
@@ -73,10 +78,38 @@ def _run_trial(subject: _Subject, builds: _Builds, trial: Scenario | int) -> Sce
         return None  # The plug-in or the runtime refuses this variant.
 
 
+def _find_earlier_problem(subject: _Subject, original: RunResult, result: RunResult) -> str | None:
+    """Describe what in `result` can hide the symptom of the bundle's run `original`, if anything does."""
+    is_failure_report = isinstance(subject.item, Report) and subject.item.kind == "client_failure"
+    unrelated_failures = [
+        identify_failure(item)
+        for item in original.failures
+        if not (is_failure_report and item.client in subject.clients)
+    ]
+    for failure in result.failures:
+        if identify_failure(failure) not in unrelated_failures:
+            return f"node {failure.node} fails in the scenario: {failure.message.splitlines()[0]}"
+    for divergence in result.divergences[:1]:
+        if not original.divergences or divergence.height < original.divergences[0].height:
+            return f"the scenario has another divergence, at height {divergence.height}"
+    height, original_height = (min(item.finalized_heights.values(), default=0) for item in (result, original))
+    if original.divergences:
+        original_height = original.divergences[0].height
+    if result.ending != "finished" and height < max(1, original_height):
+        return f"a node stalls in the scenario, after height {height}"
+    return None
+
+
 class SymptomSearch:
     """Runs on up to `process_count` processes, until `close`. No result depends on their number."""
 
-    def __init__(self, bundle: Bundle, clients: Iterable[str], process_count: int) -> None:
+    def __init__(
+        self,
+        bundle: Bundle,
+        clients: Iterable[str],
+        process_count: int,
+        report_progress: Callable[[str], None],
+    ) -> None:
         item = bundle.report or bundle.minimized or bundle.original
         assert item is not None  # `Bundle` guarantees it.
         self._subject = _Subject(bundle.protocol, tuple(bundle.builds.items()), item, frozenset(clients))
@@ -85,7 +118,7 @@ class SymptomSearch:
             raise InputError("the bundle does not reproduce on its own builds; see `forkhunt replay`")
         # A variant that shows the bug at one commit is the likeliest to show it at the next.
         self._known_hits = [form.scenario]
-        self._process_count = process_count
+        self._process_count, self._report_progress = process_count, report_progress
         # Only the parent handles Ctrl-C. A fork would copy the sandboxes of native builds.
         self._executor = ProcessPoolExecutor(
             process_count,
@@ -99,15 +132,31 @@ class SymptomSearch:
         self._executor.shutdown(cancel_futures=True)
 
     def validate_builds(self, builds: Mapping[str, Build]) -> None:
-        """Raise InputError unless `builds` load, and do more than fail in the bundle's scenario."""
+        """Raise InputError unless `builds` load, and get as far as the symptom in some timing.
+
+        A commit that fails, stalls or diverges earlier hides the symptom, and would pass for a good one.
+        """
         form = _load_form(self._subject)
         simulator = _load_simulator(self._subject, tuple(builds.items()))
-        result = simulator.run(form.scenario)
         assert form.hit is not None
-        # A commit that fails at once shows no other symptom, and would pass for a good one.
-        if result.failures and not form.hit.result.failures and not form.find_hit(simulator, form.scenario):
-            failure = result.failures[0]
-            raise StepError(f"node {failure.node} fails in the scenario: {failure.message.splitlines()[0]}")
+        shifted = (shift_timing(Random(seed), form.scenario) for seed in range(_VALIDATION_TIMING_COUNT))
+        problems = []
+        for scenario in chain([form.scenario], shifted):
+            problem = _find_earlier_problem(self._subject, form.hit.result, simulator.run(scenario))
+            if problem is None or form.find_hit(simulator, scenario):
+                return
+            problems.append(problem)
+        raise StepError(problems[0])
+
+    def _run_trials(
+        self, builds: Mapping[str, Build], trials: Iterable[Scenario | int]
+    ) -> Iterator[Scenario | None]:
+        report_s = time.monotonic() + _PROGRESS_INTERVAL_S
+        for run_count, hit in enumerate(self._map_trials(builds, trials), 1):
+            if time.monotonic() >= report_s:
+                self._report_progress(f"  {run_count:,} runs so far")
+                report_s = time.monotonic() + _PROGRESS_INTERVAL_S
+            yield hit
 
     def _map_trials(
         self, builds: Mapping[str, Build], trials: Iterable[Scenario | int]
@@ -133,7 +182,7 @@ class SymptomSearch:
 
     def find_hit(self, builds: Mapping[str, Build], variant_count: int) -> Scenario | None:
         """Return an earlier hit, or one of the first `variant_count` variants, that shows the symptom."""
-        hits = self._map_trials(builds, chain(self._known_hits.copy(), range(variant_count)))
+        hits = self._run_trials(builds, chain(self._known_hits.copy(), range(variant_count)))
         if hit := next(filter(None, hits), None):
             self._add_hit(hit)
         return hit
@@ -141,7 +190,7 @@ class SymptomSearch:
     def sample_variants(self, builds: Mapping[str, Build], hit_count: int, timeout_s: float) -> Sample:
         """Run variants until `hit_count` of them have shown the symptom, or for `timeout_s`."""
         hits, end_s, run_count = list[Scenario](), time.monotonic() + timeout_s, 0
-        for hit in self._map_trials(builds, count()):
+        for hit in self._run_trials(builds, count()):
             run_count += 1
             if hit is not None:
                 hits.append(hit)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Final
 import typer
 
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
-from forkhunt.cli.output import EXIT_INCONCLUSIVE, EXIT_TEST_FAILED, JsonOption, print_result
+from forkhunt.cli.output import EXIT_INCONCLUSIVE, EXIT_TEST_FAILED, JsonOption, print_progress, print_result
 from forkhunt.files.atomic_file import PRIVATE_MODE, write_atomically
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.loading import load_build, load_scenario
@@ -52,7 +52,7 @@ def run_export(
     replacements = parse_replacements(build_arguments or [])
     with use_bundle(bundle_path, prefers_minimized=True, needs_payloads=True) as opened:
         fixed_builds = replace_builds(opened.bundle.builds, replacements) if replacements else None
-        test, own_scenario, omissions = export_test(opened, bundle_path, fixed_builds)
+        test, own_scenario, omissions = export_test(opened, bundle_path, fixed_builds, print_progress)
     directory.mkdir(parents=True, exist_ok=True)
     scenarios = {SCENARIO_NAME: opened.scenario} | ({OWN_SCENARIO_NAME: own_scenario} if test.expect else {})
     for name, scenario in scenarios.items():
@@ -84,23 +84,25 @@ def _check_scenario(
     simulator: "Simulator", test: RegressionTest, directory: Path
 ) -> tuple["Status", list[str]]:
     from forkhunt.explain.outcome import format_result
-    from forkhunt.regression_tests.checks import is_expectation_met
+    from forkhunt.regression_tests.checks import judge_result
 
     assert test.expect is not None
     scenario = load_scenario(directory / OWN_SCENARIO_NAME, simulator.builds, lambda: simulator.builds)
     if scenario.protocol != test.protocol:
         raise InputError(f"{OWN_SCENARIO_NAME} is for protocol {scenario.protocol!r}, not {test.protocol!r}")
+    print_progress("Running the scenario.")
     result = simulator.run(scenario)
-    if not is_expectation_met(result, test.expect):
-        return "failed", format_result(result, scenario, simulator.protocol)
-    return "passed", []
+    status = judge_result(result, test.expect)
+    return status, [] if status == "passed" else format_result(result, scenario, simulator.protocol)
 
 
 def _check_steps(simulator: "Simulator", test: RegressionTest) -> tuple["Status", list[str]]:
     from forkhunt.regression_tests.checks import find_difference, judge_difference
 
-    difference = find_difference(simulator.protocol, simulator.runtimes[test.client], test.seed, test.steps)
-    status = judge_difference(difference, len(test.steps))
+    print_progress(f"Running {len(test.steps):,} recorded steps.")
+    runtime = simulator.runtimes[test.client]
+    difference = find_difference(simulator.protocol, runtime, test.seed, test.steps)
+    status = judge_difference(difference, test.steps, runtime)
     if difference is None:
         return status, []
     index, actual = difference

@@ -34,6 +34,13 @@ def is_expectation_met(result: RunResult, expectation: Expectation) -> bool:
     return not has_problem and (expectation == "agreement" or result.ending == "finished")
 
 
+def judge_result(result: RunResult, expectation: Expectation) -> Status:
+    """A run that stalls can end before the bug, so its agreement shows nothing."""
+    if not is_expectation_met(result, expectation):
+        return "failed"
+    return "passed" if result.ending == "finished" else "inconclusive"
+
+
 def _select_outputs(protocol: Protocol, outbox: bytes) -> Iterator[Output]:
     """Other messages, timers and files can differ between correct builds."""
     layout = protocol.header_layout
@@ -87,12 +94,25 @@ def find_difference(
     return next(differences, None)
 
 
-def judge_difference(difference: StepDifference | None, step_count: int) -> Status:
-    """A build that leaves the recorded run earlier gets inputs that no longer fit it, which shows nothing."""
+def _has_conflict(actual: Iterable[Output], expected: Iterable[Output]) -> bool:
+    """Test whether the two finalize different values for one height."""
+
+    def index_values(outputs: Iterable[Output]) -> dict[int, str]:
+        payloads = (output.payload for output in outputs if output.kind == "finalize")
+        return {abi.FINALIZE_HEADER.unpack_from(bytes.fromhex(item))[0]: item for item in payloads}
+
+    values = index_values(actual)
+    return any(values.get(height, value) != value for height, value in index_values(expected).items())
+
+
+def judge_difference(difference: StepDifference | None, steps: Sequence[Step], runtime: Runtime) -> Status:
+    """A build that leaves the recorded run earlier gets inputs that no longer fit it, which shows nothing.
+
+    A daemon has timers of its own, so a correct one can finalize the expected value in another step.
+    """
     if difference is None:
         return "passed"
-    return (
-        "failed"
-        if isinstance(difference.actual, str) or difference.step_index == step_count - 1
-        else "inconclusive"
-    )
+    if isinstance(difference.actual, str):
+        return "failed"
+    is_wrong = runtime.has_protocol_timers or _has_conflict(difference.actual, steps[-1].expected)
+    return "failed" if is_wrong and difference.step_index == len(steps) - 1 else "inconclusive"

@@ -1,6 +1,6 @@
 """Makes a regression test of a bundle. It keeps only the parts that fail on the faulty build."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -14,7 +14,13 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.settings import BuildSettings
 from forkhunt.observers.input_traces.recording import MONOTONIC_NS, WALL_NS, InputTrace
-from forkhunt.regression_tests.checks import INPUT_KINDS, find_difference, is_expectation_met, iterate_outputs
+from forkhunt.regression_tests.checks import (
+    INPUT_KINDS,
+    find_difference,
+    iterate_outputs,
+    judge_difference,
+    judge_result,
+)
 from forkhunt.regression_tests.files import TEST_VERSION, Expectation, Input, RegressionTest, Step
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -58,11 +64,14 @@ def _record_steps(
         if isinstance(first, str) or any(other != first for other in others):
             break
         expected_steps.append(structs.replace(step, expected=first))
-    difference = find_difference(protocol, simulator.runtimes[trace.client], trace.seed, expected_steps)
+    faulty_runtime = simulator.runtimes[trace.client]
+    difference = find_difference(protocol, faulty_runtime, trace.seed, expected_steps)
     names = ", ".join(references)
     if difference is None:
         return f"on this node's inputs and files, {names} and the faulty build do not differ in one step"
     expected_steps = expected_steps[: difference.step_index + 1]
+    if judge_difference(difference, expected_steps, faulty_runtime) != "failed":
+        return f"{names} and the faulty build first differ only in their timing"
     outputs = (
         () if isinstance(difference.actual, str) else {*difference.actual} ^ {*expected_steps[-1].expected}
     )
@@ -94,24 +103,33 @@ def _export_steps(
     return trace, _record_steps(simulator, trace, references, faulty_indexes)
 
 
-def export_test(opened: OpenBundle, path: Path, fixed_builds: Mapping[str, Build] | None) -> Export:
+def export_test(
+    opened: OpenBundle,
+    path: Path,
+    fixed_builds: Mapping[str, Build] | None,
+    report_progress: Callable[[str], None],
+) -> Export:
     """Return the test of the build that `explain` follows. `fixed_builds` have its fix, if there is one."""
     bundle, simulator = opened.bundle, create_simulator(opened.protocol, opened.bundle.builds)
     fixed = create_simulator(opened.protocol, fixed_builds) if fixed_builds else None
-    trace, steps = _export_steps(opened, simulator, explain_bundle(opened, path), fixed)
+    report_progress("Finding the faulty step.")
+    explanation = explain_bundle(opened, path)
+    report_progress("Recording the inputs of its node.")
+    trace, steps = _export_steps(opened, simulator, explanation, fixed)
     client, omissions = trace.client, list[str]()
     if fixed and fixed.digests[client] == simulator.digests[client]:
         raise InputError(f"the faulty node runs {client!r}, so --build must give another build for that name")
     if isinstance(steps, str):
         omissions.append(f"The test has no recorded steps: {steps}.")
+    report_progress(f"Running the scenario with {client} on every node.")
     own_scenario = create_uniform_scenario(opened.scenario, client)
     is_stall = bundle.report is not None and bundle.report.kind in STALL_KINDS
     expectation: Expectation = "completion" if is_stall else "agreement"
-    is_detected = not is_expectation_met(simulator.run(own_scenario), expectation)
+    is_detected = judge_result(simulator.run(own_scenario), expectation) == "failed"
     if not is_detected:
         omissions.append(f"The test has no scenario: a cluster of only {client} does not show the bug.")
-    elif fixed and not is_expectation_met(fixed.run(own_scenario), expectation):
-        omissions.append(f"The test has no scenario: a cluster of only the fixed {client} fails it too.")
+    elif fixed and judge_result(fixed.run(own_scenario), expectation) != "passed":
+        omissions.append(f"The test has no scenario: a cluster of only the fixed {client} does not pass it.")
         is_detected = False
     settings = read_settings(bundle.builds[client])
     test = RegressionTest(

@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from forkhunt.files.atomic_file import PRIVATE_MODE, write_atomically
 from forkhunt.files.documents import open_document
+from forkhunt.model import abi
 from forkhunt.model.campaign import MAX_SEED
 from forkhunt.model.description import validate_description
 from forkhunt.model.documents import FieldError, convert_value, validate_version
@@ -87,6 +88,11 @@ def read_test(directory: Path) -> RegressionTest:
             size = sum(15 + len(item.payload) // 2 & -8 for item in step.inputs)
             if any(len(item.payload) % 2 for item in step.inputs):
                 raise FieldError(("steps", index, "inputs"), "a payload has an odd number of digits")
+            for item in step.expected:
+                if item.kind == "finalize" and (
+                    len(item.payload) % 2 or len(item.payload) < 2 * abi.FINALIZE_HEADER.size
+                ):
+                    raise FieldError(("steps", index, "expected"), "a payload is no finalize record")
             if size > (limit := 2 * test.settings.execution.message_size):
                 raise FieldError(
                     ("steps", index, "inputs"), f"they have {size} bytes, expected at most {limit}"

@@ -198,7 +198,7 @@ class FileTree:
             raise InputError(f"it unpacks to more than {MAX_TREE_SIZE} bytes or {MAX_ENTRY_COUNT} entries")
 
     def _apply_whiteout(self, parts: list[str], directories: set[tuple[str, ...]]) -> None:
-        """`directories` are those of the whiteout's layer. One that replaces a link has no earlier entries."""
+        """`directories` are those of the whiteout's layer. One that replaces a link starts empty."""
         directory = self._root
         for count, name in enumerate(parts[:-1], 1):
             entry = directory.get(name)
