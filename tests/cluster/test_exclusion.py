@@ -3,7 +3,9 @@
 import hashlib
 import shutil
 import socket
+import sqlite3
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from cluster_harness import wait_until
@@ -13,6 +15,7 @@ from test_storage_faults import restart_coordinators
 from forkhunt.cluster import config
 from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.storage import exclusion, node
+from forkhunt.cluster.storage.log_store import DATABASE_NAME
 from forkhunt.cluster.storage.messages import PullRequest
 from forkhunt.cluster.streams import Entry
 
@@ -73,6 +76,45 @@ def test_both_other_nodes_restart_in_turn_while_one_is_down(nodes, disk):
     restart_node(nodes, 0, disk)
     assert nodes.run_maintenance(0, 2)
     assert [nodes.read_entries(index) for index in range(3)] == [set(ENTRIES)] * 3
+
+
+def test_repair_waits_once_for_a_peer_that_is_down(nodes, monkeypatch):
+    """Each request to a paused peer takes a timeout, during which the cluster has no majority."""
+    entries = [Entry(8, index, b"damaged %d" % index) for index in range(20)]
+    nodes.write_entries(entries, 1, 2)
+    nodes.stop_nodes(0)
+    run_repairs(nodes, 1, 2)
+    nodes.stop_nodes(1)
+    with closing(sqlite3.connect(nodes.directories[1] / DATABASE_NAME)) as connection, connection:
+        connection.execute("DELETE FROM entries WHERE stream = 8 AND entry_index % 4 < 2")
+    nodes.start_nodes(1)
+    post = Mock(wraps=nodes.peers[0].post)
+    monkeypatch.setattr(nodes.peers[0], "post", post)
+    nodes.run_step(nodes.nodes[1].repair_log())
+    assert post.call_count == 1
+    assert nodes.run_maintenance(1)
+    assert nodes.read_entries(1) == {*entries, ENTRIES[0]}
+
+
+def test_damaged_build_that_was_never_saved_does_not_need_the_node_that_is_down(nodes):
+    nodes.stop_nodes(2)
+    run_repairs(nodes, 0, 1)
+    # A build that a prune has freed on the peer gives the same state.
+    (nodes.directories[0] / "builds" / hashlib.sha256(b"unsaved").hexdigest()).write_bytes(b"damaged")
+    restart_node(nodes, 0)
+    assert nodes.run_maintenance(0)
+    assert set(nodes.nodes[0].blobs.digests) == {DIGEST}
+
+
+def test_saved_build_that_is_damaged_on_the_only_source_needs_the_node_that_is_down(nodes):
+    nodes.stop_nodes(2)
+    run_repairs(nodes, 0, 1)
+    (nodes.directories[1] / "builds" / DIGEST).write_bytes(b"damaged")
+    restart_node(nodes, 0, "empty")
+    assert not nodes.run_maintenance(0)
+    nodes.start_nodes(2)
+    assert nodes.run_maintenance(0, 2)
+    assert DIGEST in nodes.nodes[0].blobs.digests
 
 
 def test_peer_that_has_not_excluded_the_third_node_is_not_enough(nodes):

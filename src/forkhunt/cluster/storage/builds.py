@@ -86,7 +86,10 @@ class BuildReplica:
                 self._lost.discard(digest)
 
     async def fetch_missing_builds(self, listed: Collection[str], peers: Sequence[Peer]) -> None:
-        """Copy the `listed`, referenced and damaged builds. Raises while a listed or damaged one may come."""
+        """Copy the `listed`, referenced and damaged builds. Raises while a listed or damaged one may come.
+
+        `peers` are both other nodes, or one that holds all saved data and has listed the builds in `listed`.
+        """
         errors: list[Exception] = []
         self._forget_freed_builds()
         # A reference that arrives during a download can be newer than the peers' answers.
@@ -101,11 +104,14 @@ class BuildReplica:
                 self._missing.pop(digest, None)
                 self._lost.discard(digest)
             except RequestError:
+                if len(peers) == 1 and digest in listed:
+                    errors.append(UnavailableError(f"the only source no longer has build {digest}"))
+                    continue
                 # Waiting cannot bring it back, and would refuse the upload that can.
                 if digest in self.blobs.damaged:
                     self.blobs.discard_damaged_blob(digest)
                     self._revoke_votes()
-                if digest in referenced and digest not in self._lost:
+                if len(peers) > 1 and digest in referenced and digest not in self._lost:
                     self._lost.add(digest)
                     _logger.error("no storage node has an intact copy of build %s; upload it again", digest)
             except (UnavailableError, OSError) as error:

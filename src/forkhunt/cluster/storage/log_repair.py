@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from functools import partial
 
 from forkhunt.cluster.storage.database import quarantine_entries
 from forkhunt.cluster.storage.log_replica import LogReplica
@@ -30,7 +29,8 @@ class LogRepair:
         revoke_votes: Callable[[], None],
     ):
         self._log = log
-        self._peers = peers
+        # The peer that supplied the last entry is first, so that a paused one delays a repair only once.
+        self._peers = list(peers)
         self._pull_page = pull_page
         self._read_entry = read_entry
         self._revoke_votes = revoke_votes
@@ -120,11 +120,15 @@ class LogRepair:
         return start
 
     async def _repair_entry(self, position: Position) -> None:
+        async def read_entry(peer: Peer) -> tuple[Peer, Entry]:
+            return peer, await self._read_entry(position, peer)
+
         try:
-            entry = await call_hedged(self._peers, partial(self._read_entry, position), DEFAULT_TIMEOUT_S)
+            source, entry = await call_hedged(self._peers, read_entry, DEFAULT_TIMEOUT_S)
         except RequestError:
             await self._abandon_entry(position)
         else:
+            self._peers = sorted(self._peers, key=lambda peer: peer is not source)
             with self._log.use_store() as store:
                 store.repair_entry(entry)
             _logger.warning("repaired entry %d of stream %d", position[1], position[0])

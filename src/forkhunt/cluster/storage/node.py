@@ -238,7 +238,7 @@ class StorageNode:
                 if (stream, index) not in store.tombstones and store.read_stream(stream, index, 0):
                     raise UnavailableError("a peer has yet to replace a tombstone by this node's entry")
         builds = [digest for reply in replies for digest in reply.builds]
-        await self._builds.fetch_missing_builds(builds, [sources[0], self._get_other_peer(sources[0])])
+        await self._builds.fetch_missing_builds(builds, sources)
         if any(reply.builds and self._lags_in_pruning(reply) for reply in replies):
             self.pruner.completed_generation = 0  # The copied builds can be freed ones.
         return [reply.disk_state for reply in replies]
