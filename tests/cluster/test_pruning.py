@@ -276,6 +276,28 @@ def test_late_result_on_pruned_builds_becomes_a_finding_with_its_builds(cluster,
     wait_until(lambda: len(list_holders(cluster, OLD)) == 3)
 
 
+@pytest.mark.parametrize("failing_type", [tasks.AnalyzeTask, tasks.ConfirmTask])
+def test_builds_with_quarantined_triage_are_pruned_only_after_its_retry(cluster, worker, failing_type):
+    """Only `campaign start` retries the triage, and pruned builds refuse that."""
+    campaign = cluster.start_campaign(OLD, scenario_limit=4)
+    worker.complete_unit(worker.take_task(tasks.ExploreTask), "bug")
+    if failing_type is tasks.ConfirmTask:
+        worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    while cluster.admin.get_campaign(campaign).task_counts:
+        worker.submit_outcome(worker.take_task(failing_type), tasks.Failed("out of memory"))
+    cluster.admin.retire_campaign(campaign)
+    prune(cluster)
+
+    cluster.start_campaign(OLD, scenario_limit=4)
+    if failing_type is tasks.AnalyzeTask:
+        worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    for _ in range(2):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    assert cluster.admin.get_verdict(campaign).verdict == "blocked"
+    cluster.admin.retire_campaign(campaign)
+    assert prune(cluster).build_set_count == 1
+
+
 def test_read_that_a_prune_overtakes_continues_up_to_the_summary(cluster, monkeypatch):
     """The round's target is a prefix without the retirement, in which the units' records are freed."""
     campaign = run_campaign(cluster, OLD).id

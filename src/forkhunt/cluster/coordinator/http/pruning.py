@@ -9,7 +9,8 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import pruning, retirement
-from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
+from forkhunt.cluster.tasks import TRIAGE_TASK_TYPES
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import Call
 
@@ -32,7 +33,7 @@ async def prune_log(log: ReplicatedLog, state: CoordinatorState, call: Call) -> 
     for start in range(0, len(candidates), BATCH_LENGTH):
         for builds in candidates[start : start + BATCH_LENGTH]:
             # A revival or a late result can have arrived during the previous batch.
-            if builds.is_retired and retirement.is_idle(state, builds):
+            if _can_prune_builds(state, builds):
                 log.append_record(pruning.create_summary(state, builds, call.identity.name))
         await log.save_records()
     old_check_count = sum(result.finished_at <= cutoff for result in state.checks.results.values())
@@ -43,6 +44,16 @@ async def prune_log(log: ReplicatedLog, state: CoordinatorState, call: Call) -> 
     return api.PruneResult(
         sum(builds.summary_key is not None for builds in state.builds.values()), old_check_count
     )
+
+
+def _can_prune_builds(state: CoordinatorState, builds: BuildState) -> bool:
+    """Only `campaign start` retries quarantined triage, and a prune refuses that under any client names."""
+    has_quarantined_triage = any(
+        isinstance(task, TRIAGE_TASK_TYPES)
+        for item in state.get_equivalent_builds(builds.id)
+        for task in item.quarantined.values()
+    )
+    return builds.is_retired and retirement.is_idle(state, builds) and not has_quarantined_triage
 
 
 async def prune_cache(builds: BuildCache, state: CoordinatorState) -> None:
