@@ -3,6 +3,7 @@
 import errno
 import json
 import random
+import shutil
 import threading
 
 import fake_engine
@@ -393,6 +394,36 @@ def test_backup_of_a_pruned_cluster_is_restored(cluster, tmp_path, monkeypatch, 
     assert get_states(cluster) == ["ready"] * 3
     with pytest.raises(RequestError, match="were pruned"):
         cluster.admin.revive_campaign(old)
+
+
+def test_prune_that_a_restore_lost_and_an_old_disk_returns_frees_no_later_evidence(cluster, worker, tmp_path):
+    campaign = worker.run_clean_campaign()
+    backup.create_backup(cluster.config, "admin", tmp_path / "backup")
+    cluster.admin.retire_campaign(campaign)
+    prune(cluster)
+    cluster.stop_nodes(*COORDINATORS, *STORAGE_NODES)
+    shutil.copytree(cluster.directory / "storage-2", tmp_path / "old-disk")
+    for name in STORAGE_NODES:
+        cluster.erase_disk(name)
+    backup.restore_backup(tmp_path / "backup", cluster.directory / "storage-0")
+    cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
+    cluster.wait_until_ready()
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    worker.complete_unit(worker.take_task(tasks.ScenarioTask), "bug")
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
+    for _ in range(2):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    assert cluster.admin.get_verdict(campaign).verdict == "blocked"
+
+    cluster.stop_nodes("storage-2")
+    shutil.rmtree(cluster.directory / "storage-2")
+    (tmp_path / "old-disk").rename(cluster.directory / "storage-2")
+    cluster.start_nodes("storage-2")
+    wait_until(lambda: all(cluster.inspect_storage(name).pruned_generation for name in STORAGE_NODES))
+    wait_until_pruned(cluster)
+    assert len(list_holders(cluster, Behavior())) >= 2
+    manifest = backup.create_backup(cluster.config, "admin", tmp_path / "later-backup")
+    assert (len(manifest.builds), manifest.lost_builds) == (2, [])
 
 
 def test_token_from_before_a_prune_shows_no_loss(cluster):

@@ -22,7 +22,7 @@ from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_databas
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, WAL_NAME, CorruptDatabaseError, LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
-from forkhunt.cluster.storage.retention import Retention, find_retention
+from forkhunt.cluster.storage.retention import EVIDENCE_TAGS, Retention, find_evidence_owner, find_retention
 from forkhunt.cluster.storage.sealing import Sealer
 from forkhunt.cluster.storage.segments import SEGMENTS_NAME
 from forkhunt.cluster.streams import Entry, Lengths, Position, covers_lengths, create_stream_id, unite_lengths
@@ -63,26 +63,40 @@ class _References:
 
     def __init__(self) -> None:
         self._retention = Retention()
-        self._builds: set[tuple[str, Position]] = set()
+        # Each digest, with the position and the build set of the record that names it. A check has none.
+        self._builds: set[tuple[str, Position, str]] = set()
+        # By build set and stream: the index of the last evidence.
+        self._evidence_indexes: dict[tuple[str, int], int] = {}
         self._parts: set[str] = set()
 
     def add_entries(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
             if retention := find_retention(entry):
                 self._retention = max(self._retention, retention, key=lambda item: item.generation)
-            self._builds.update(
-                (digest, (entry.stream, entry.index)) for digest in find_build_references([entry])
-            )
+            if digests := find_build_references([entry]):
+                record = records.decode_entry(entry).record
+                build_set = record.build_set if isinstance(record, records.CampaignStarted) else ""
+                self._builds.update((digest, (entry.stream, entry.index), build_set) for digest in digests)
             # Only the search of a damaged entry can fail, and its recordings cannot be read in any case.
             with suppress(zstandard.ZstdError):
                 is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
-                self._parts.update(
-                    find_part_digests(zstandard.decompress(entry.data) if is_compressed else entry.data)
-                )
+                data = zstandard.decompress(entry.data) if is_compressed else entry.data
+                self._parts.update(find_part_digests(data))
+                if any(tag in data for tag in EVIDENCE_TAGS) and (
+                    owner := find_evidence_owner(records.decode_entry(entry).record)
+                ):
+                    self._evidence_indexes[owner, entry.stream] = entry.index
 
     def list_digests(self) -> set[str]:
+        evidence_owners = {
+            owner
+            for (owner, stream), index in self._evidence_indexes.items()
+            if not self._retention.covers_position((stream, index))
+        }
         return self._parts.union(
-            digest for digest, position in self._builds if self._retention.requires_build(digest, position)
+            digest
+            for digest, position, build_set in self._builds
+            if build_set in evidence_owners or self._retention.requires_build(digest, position)
         )
 
 

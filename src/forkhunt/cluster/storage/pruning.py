@@ -7,7 +7,7 @@ earlier ones do, so an interruption or an outage only delays it.
 import asyncio
 import logging
 import zlib
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Final
 
@@ -18,10 +18,10 @@ from forkhunt.cluster import records
 from forkhunt.cluster.check_records import CheckAdvanced, CheckFinished, CheckStarted, CheckTaskFailed
 from forkhunt.cluster.storage.builds import BuildReplica
 from forkhunt.cluster.storage.log_replica import LogReplica
-from forkhunt.cluster.storage.retention import Retention
+from forkhunt.cluster.storage.retention import Retention, find_evidence_owner
 from forkhunt.cluster.storage.sealing import STEP_SIZE
 from forkhunt.cluster.storage.segments import Segment
-from forkhunt.cluster.streams import Entry, Position, covers_lengths
+from forkhunt.cluster.streams import Position, covers_lengths
 from forkhunt.cluster.tasks import AuditTask
 from forkhunt.files.atomic_file import PRIVATE_MODE, sync_path, write_atomically
 from forkhunt.model.errors import UnavailableError
@@ -121,11 +121,14 @@ class Pruner:
                 if not covers_lengths(store.lengths, retention.lengths):
                     raise UnavailableError("this node lacks records that the prune covers")
                 await self._log.sealer.seal_entries(is_forced=True)
-                unused: set[str] = set()
+                # By the id of a build set or check that is not kept: its builds.
+                candidates: dict[str, set[str]] = {}
                 for segment in store.segments.iterate_segments():
                     if segment.start < retention.lengths.get(segment.stream, 0):
-                        await self._prune_segment(segment, retention, needed, unused)
-                await self._find_later_builds(retention, needed)
+                        await self._prune_segment(segment, retention, needed, candidates)
+                for owner in await self._find_later_builds(retention, needed, candidates):
+                    needed.update(candidates.get(owner, ()))
+            unused = set().union(*candidates.values())
             for digest in unused:
                 if digest not in needed:
                     self._builds.blobs.delete_blob(digest)
@@ -144,9 +147,9 @@ class Pruner:
                 self._saved_progress = progress
 
     async def _prune_segment(
-        self, segment: Segment, retention: Retention, needed: set[str], unused: set[str]
+        self, segment: Segment, retention: Retention, needed: set[str], candidates: dict[str, set[str]]
     ) -> None:
-        """Empty the bulk entries of `segment`, and add the builds that it names to `needed` or `unused`."""
+        """Empty the bulk entries of `segment`, and add its builds to `needed` or `candidates`."""
         sealer = self._log.sealer
         if (content := await sealer.verify_segment(segment)) is None:
             raise UnavailableError(f"segment {segment.get_file_name()} awaits its repair")
@@ -155,12 +158,7 @@ class Pruner:
             if not retention.covers_position((entry.stream, entry.index)):
                 continue
             envelope = records.decode_entry(entry)
-            owner, digests = _list_named_builds(record := envelope.record)
-            for digest in digests:
-                if retention.keeps_id(owner) or retention.keeps_id(digest):
-                    needed.add(digest)
-                elif digest in self._builds.blobs.digests:
-                    unused.add(digest)
+            self._classify_builds(record := envelope.record, retention, needed, candidates)
             if (bulk_owner := find_bulk_owner(record)) and not retention.keeps_id(bulk_owner):
                 replacements[entry.index] = records.encode_pruned_entry(envelope.dependencies)
                 if isinstance(record, records.TaskAdded) and isinstance(record.task, AuditTask):
@@ -180,9 +178,15 @@ class Pruner:
             )
             await sealer.rewrite_segment(segment, contents)
 
-    async def _find_later_builds(self, retention: Retention, needed: set[str]) -> None:
-        """Add the builds of the entries that are unsealed, or beyond the pruned prefix, to `needed`."""
+    async def _find_later_builds(
+        self, retention: Retention, needed: set[str], candidates: dict[str, set[str]]
+    ) -> set[str]:
+        """Add the builds of the entries that are unsealed, or beyond the pruned prefix.
+
+        Return the ids of the build sets that have evidence beyond that prefix.
+        """
         store = self._log.store
+        evidence_owners: set[str] = set()
         for stream, length in list(store.lengths.items()):
             index = retention.lengths.get(stream, 0)
             if (row_index := store.find_row_index(stream, 0)) is not None:
@@ -190,12 +194,28 @@ class Pruner:
             while index < min(length, store.lengths[stream]):
                 if not (entries := store.read_stream(stream, index, STEP_SIZE // 4)):
                     raise UnavailableError(f"entry {index} of stream {stream} awaits its repair")
-                self._add_needed_builds(entries, retention, needed)
+                for entry in entries:
+                    record = records.decode_entry(entry).record
+                    if retention.covers_position((stream, entry.index)):
+                        self._classify_builds(record, retention, needed, candidates)
+                    else:
+                        needed.update(_list_named_builds(record)[1])
+                        evidence_owners.update(filter(None, [find_evidence_owner(record)]))
                 index += len(entries)
                 await asyncio.sleep(0)
+        return evidence_owners
 
-    def _add_needed_builds(self, entries: Iterable[Entry], retention: Retention, needed: set[str]) -> None:
-        for entry in entries:
-            owner, digests = _list_named_builds(records.decode_entry(entry).record)
-            if retention.keeps_id(owner) or not retention.covers_position((entry.stream, entry.index)):
-                needed.update(digests)
+    def _classify_builds(
+        self,
+        record: records.LogRecord,
+        retention: Retention,
+        needed: set[str],
+        candidates: dict[str, set[str]],
+    ) -> None:
+        """Add each build of `record`, which is in the pruned prefix, to `needed` or `candidates`."""
+        owner, digests = _list_named_builds(record)
+        for digest in digests:
+            if retention.keeps_id(owner) or retention.keeps_id(digest):
+                needed.add(digest)
+            elif digest in self._builds.blobs.digests:
+                candidates.setdefault(owner, set()).add(digest)

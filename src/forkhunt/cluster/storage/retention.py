@@ -1,7 +1,17 @@
 """What the latest `LogPruned` record lets a storage node free."""
 
+from typing import Final
+
+from forkhunt.cluster import records
 from forkhunt.cluster.records import LogPruned, decode_entry, hash_kept_id
 from forkhunt.cluster.streams import Entry, Position
+from forkhunt.cluster.tasks import AuditTask
+
+# `find_evidence_owner` returns None for a record whose uncompressed entry has none of these.
+EVIDENCE_TAGS: Final = tuple(
+    item.__name__.encode()
+    for item in (records.OccurrenceAdded, records.ReportAdded, records.HitsKept, records.TaskAdded)
+)
 
 
 class Retention:
@@ -24,6 +34,22 @@ class Retention:
     def requires_build(self, digest: str, position: Position) -> bool:
         """Return whether the entry at `position`, which names the build `digest`, still requires it."""
         return not self.covers_position(position) or self.keeps_id(digest)
+
+
+def find_evidence_owner(record: records.LogRecord) -> str | None:
+    """Return the id of the build set whose builds `record` needs, if it adds evidence.
+
+    A prune that does not cover `record` cannot free them. After a restore, an old disk can return such a
+    prune, which no coordinator had read when it saved `record`.
+    """
+    match record:
+        case records.OccurrenceAdded():
+            return record.occurrence.build_set
+        case records.ReportAdded() | records.HitsKept():
+            return record.build_set
+        case records.TaskAdded() if not isinstance(record.task, AuditTask):
+            return record.task.build_set
+    return None
 
 
 def find_retention(entry: Entry) -> Retention | None:
