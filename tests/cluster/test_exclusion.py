@@ -12,7 +12,7 @@ from cluster_harness import wait_until
 from storage_harness import DirectCluster, generate_chunks
 from test_storage_faults import restart_coordinators
 
-from forkhunt.cluster import config
+from forkhunt.cluster import config, records
 from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.storage import exclusion, node
 from forkhunt.cluster.storage.log_store import DATABASE_NAME
@@ -114,6 +114,17 @@ def test_saved_build_that_is_damaged_on_the_only_source_needs_the_node_that_is_d
     assert not nodes.run_maintenance(0)
     nodes.start_nodes(2)
     assert nodes.run_maintenance(0, 2)
+    assert DIGEST in nodes.nodes[0].blobs.digests
+
+
+def test_exclusion_does_not_wait_for_a_prune_of_the_partner(nodes):
+    """A pass can take hours, and a stopping node has cancelled its own."""
+    prune = Entry(9, 0, records.encode_entry(records.LogPruned({7: 1}, (), "admin"), {}))
+    nodes.write_entries([prune], 0, 2)
+    nodes.stop_nodes(2)
+    run_repairs(nodes, 0, 1)
+    restart_node(nodes, 0, "empty")
+    assert nodes.run_maintenance(0)
     assert DIGEST in nodes.nodes[0].blobs.digests
 
 

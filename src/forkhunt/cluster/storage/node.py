@@ -237,10 +237,7 @@ class StorageNode:
             for stream, index in {position for reply in replies for position in reply.tombstones}:
                 if (stream, index) not in store.tombstones and store.read_stream(stream, index, 0):
                     raise UnavailableError("a peer has yet to replace a tombstone by this node's entry")
-        builds = [digest for reply in replies for digest in reply.builds]
-        await self._builds.fetch_missing_builds(builds, sources)
-        if any(reply.builds and self._lags_in_pruning(reply) for reply in replies):
-            self.pruner.completed_generation = 0  # The copied builds can be freed ones.
+        await self._copy_builds(replies, sources)
         return [reply.disk_state for reply in replies]
 
     async def repair_from_peer(self, peer: Peer) -> None:
@@ -249,8 +246,13 @@ class StorageNode:
         other = self._nodes.index(other_peer)
         revoked_incarnation = self._exclusion.revoked[other]
         reply = await self._pull_entries(peer)
-        if not self._lags_in_pruning(reply):
-            await self._builds.fetch_missing_builds(reply.builds, [peer, other_peer])
+        is_excluding = (
+            revoked_incarnation >= max(1, self.crash_vector[other])
+            and self._exclusion.get_excluded_node(incarnation, self.crash_vector) is None
+        )
+        # An exclusion needs every saved build, and the list does not tell those from freed ones.
+        if is_excluding or not self._lags_in_pruning(reply):
+            await self._copy_builds([reply], [peer, other_peer])
         if not reply.is_ready or reply.revoked is None:
             return
         has_builds = all(digest in self.blobs.digests for digest in reply.builds)
@@ -324,6 +326,12 @@ class StorageNode:
     def _lags_in_pruning(self, reply: PullReply) -> bool:
         """Such a peer still lists builds that this node has freed, or is about to."""
         return reply.pruned_generation < self._builds.retention.generation
+
+    async def _copy_builds(self, replies: Sequence[PullReply], peers: Sequence[Peer]) -> None:
+        builds = [digest for reply in replies for digest in reply.builds]
+        await self._builds.fetch_missing_builds(builds, peers)
+        if any(reply.builds and self._lags_in_pruning(reply) for reply in replies):
+            self.pruner.completed_generation = 0  # The copied builds can be freed ones.
 
     async def _exclude_peer(self, peer: Peer, incarnation: int) -> bool:
         if peer in self._legacy_peers or not self._exclusion.revoke_incarnation(
