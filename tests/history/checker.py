@@ -269,10 +269,11 @@ class _Checker:
             (reply.builds, reply.end) for reply in self._select_replies("submit")
         )
         rechecked_at = get_earliest_times(
-            ((event.builds, event.signature), event.time) for event in select_events(self._events, Recheck)
+            ((event.builds, event.signature, event.is_conclusive), event.time)
+            for event in select_events(self._events, Recheck)
         )
         signatures = {item.id: item.signature for reply in self._lists for item in reply.findings}
-        # A closure can take effect as soon as it is sent, and holds for later builds too.
+        # A closure can take effect as soon as it is sent, and accepts the rechecks of later builds too.
         closed_at = get_earliest_times(
             (request.subject, request.start) for request in self._requests if request.operation == "close"
         )
@@ -280,8 +281,11 @@ class _Checker:
             if submitted_at[reply.builds] < reply.start:
                 yield report_violation("stale_clean", reply, "a diverging scenario was acknowledged before")
             for finding, signature in signatures.items():
-                is_owed = self._shown_at[finding] < reply.start and reply.end < closed_at[finding]
-                if is_owed and reply.end < rechecked_at[reply.builds, signature] - self._margin_s:
+                accepted_at = min(
+                    rechecked_at[reply.builds, signature, True] - self._margin_s,
+                    max(rechecked_at[reply.builds, signature, False] - self._margin_s, closed_at[finding]),
+                )
+                if self._shown_at[finding] < reply.start and reply.end < accepted_at:
                     yield report_violation("stale_clean", reply, f"{finding} had not been rechecked")
 
     def check_clean_against_units(self) -> Iterator[Violation]:

@@ -144,11 +144,12 @@ class Rerun(Event):
 
 
 class Recheck(Event):
-    """An executor finished a conclusive recheck, in which the finding did not reproduce."""
+    """An executor finished a recheck in which the finding did not reproduce."""
 
     builds: str
     signature: str
     time: float
+    is_conclusive: bool = True
 
 
 class Fault(Event):

@@ -148,6 +148,18 @@ CASES = {
         Recheck("b", "signature", 4),
         Recheck("b", "signature", 2.5),
     ),
+    "clean follows a closure, and precedes the recheck": (
+        "stale_clean",
+        [create_list(0, FINDING), create_request("close", 0.5, subject="f"), create_gate(2, "clean")],
+        Recheck("b", "signature", 4, is_conclusive=False),
+        Recheck("b", "signature", 2.5, is_conclusive=False),
+    ),
+    "clean follows an inconclusive recheck, and precedes the closure": (
+        "stale_clean",
+        [create_list(0, FINDING), Recheck("b", "signature", 0, is_conclusive=False), create_gate(2, "clean")],
+        create_request("close", 4, subject="f"),
+        create_request("close", 2.5, subject="f"),
+    ),
     "clean during a unit": (
         "stale_clean",
         [UnitStarted("u", "b", 0), create_gate(2, "clean")],
