@@ -10,6 +10,7 @@ import fake_engine
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes, wait_until
+from create_fixtures import replay_entries
 from fake_engine import Behavior
 from test_commands import write_campaign
 
@@ -20,7 +21,11 @@ from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.check_api import CheckSpec
+from forkhunt.cluster.check_records import CheckAdvanced
 from forkhunt.cluster.coordinator import tuning
+from forkhunt.cluster.coordinator.checks.verdict import list_due_results
+from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.streams import covers_lengths
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.bundle import read_bundle
@@ -330,3 +335,24 @@ def test_check_starts_the_cluster_of_a_data_directory(tmp_path):
     arguments = list_arguments(directory, path, FREQUENT_BUG, "--fail-fast", *options)
     assert subprocess.run([*command, *arguments], check=False).returncode == 1
     assert checks.has_stopped_local_cluster(directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result ends a check whatever is concurrent")
+def test_late_result_of_a_paused_coordinator_passes_no_saved_divergence(cluster, worker):
+    check = start_check(cluster, worker.run_clean_campaign(), Behavior("change"))
+    outcome = tasks.Explored(ExploreResult(fake_engine.create_statistics(10)))
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, cpu_seconds=2 * BUDGET_S)
+    lengths = cluster.admin.get_health().lengths
+    wait_until(lambda: covers_lengths(cluster.inspect_storage("storage-0").lengths, lengths))
+    entries = cluster.inspect_storage("storage-0").entries
+    state = replay_entries([entry for entry in entries if entry.index < lengths.get(entry.stream, 0)])
+    [result] = list_due_results(state.checks, 0.0)
+    if result.status.verdict != "passed":
+        pytest.fail(f"expected passed, got {result.status}")
+    # Another coordinator had issued a further unit, and saves its divergence before `result` arrives.
+    analysis = tasks.AnalyzeTask(
+        id=f"{check}-analyze", build_set=check, candidate=(7, 0), split="", finder="", cpu_seconds_before=0.0
+    )
+    apply_record(state, (7, 1), CheckAdvanced(check, (analysis,)))
+    apply_record(state, (8, 0), result)
+    assert check in state.checks.running
