@@ -73,6 +73,20 @@ def test_fault_at_an_event_of_one_seed_is_tested_at_its_delay_after_the_request(
     assert attribute_scenario(run, structs.replace(SCENARIO, rules=rules)) == expected
 
 
+def test_patch_that_only_moves_the_window_of_another_bug_does_not_count():
+    """The crash follows its event in each build, and the patch delays that event by 1 ms."""
+    rules = Submit(transaction="x"), Crash(at=Match(event="candidate"), nodes=(0,))
+
+    def run(role, scenario):
+        times = {0: 100, 1: 130 + (role != "affected")}
+        if scenario.seed == SCENARIO.seed:
+            return (PANIC if role == "affected" else SHIFTED_PASS)._replace(rule_start_times=times)
+        is_hit = scenario.rules[1].at.time_ms == times[1]
+        return (PANIC if is_hit else PASS)._replace(rule_start_times={0: 100})
+
+    assert attribute_scenario(run, structs.replace(SCENARIO, rules=rules)) == "unconfirmed"
+
+
 def test_output_lists_misses_and_separates_forks_from_failures():
     other = FormScore("finding-1", "finding", 10, "other bug", is_located=True)
     saved = FormScore("report-2", "violation", 20, "saved", is_located=False)

@@ -28,7 +28,8 @@ Runner = Callable[[Role, Scenario], RunResult]
 MAX_SEED_COUNT: Final = 96
 # The test ends early if this many seeds show no symptom.
 _MAX_EMPTY_SEED_COUNT: Final = 32
-SIGNIFICANCE_LEVEL: Final = 0.01
+# The test is repeated after each seed, so about 0.6% of the forms that a patch does not affect pass it.
+SIGNIFICANCE_LEVEL: Final = 0.005
 
 
 def list_symptoms(result: RunResult) -> set[str]:
@@ -84,17 +85,22 @@ def _can_be_pinned(rule: Rule) -> bool:
     return isinstance(rule, Crash | Partition | Pause) and rule.at.path is None
 
 
-def _is_rarer_with_patch(run: Runner, scenario: Scenario, affected: RunResult) -> bool:
+def _is_rarer_with_patch(run: Runner, scenario: Scenario, affected: RunResult, patched: RunResult) -> bool:
     """Return whether, with other seeds, the patch makes the symptoms significantly rarer, by a sign test."""
     counts: dict[Role, int] = {"affected": 0, "patched": 0}
+    start_times = {"affected": [affected.rule_start_times], "patched": [affected.rule_start_times]}
+    # The delays of one build are tuned to it. A patch can move an event, and another bug's window with it.
+    if patched.rule_start_times != affected.rule_start_times:
+        start_times["patched"].append(patched.rule_start_times)
     for index in range(MAX_SEED_COUNT):
         if index == _MAX_EMPTY_SEED_COUNT and not counts["affected"]:
             break
         # The scenario's own seed was selected for its result, so it is no sample.
         variant = structs.replace(scenario, seed=((scenario.seed ^ 1) + 2 * index) % (1 << 63))
         for role in counts:
-            sample = _pin_faults(run, role, variant, affected.rule_start_times) if index % 2 else variant
-            counts[role] += bool(list_symptoms(affected) & list_symptoms(run(role, sample)))
+            pinned = (_pin_faults(run, role, variant, times) for times in start_times[role])
+            samples = pinned if index % 2 else [variant]
+            counts[role] += any(list_symptoms(affected) & list_symptoms(run(role, item)) for item in samples)
         total = sum(counts.values())
         if sum(comb(total, count) for count in range(counts["patched"] + 1)) <= SIGNIFICANCE_LEVEL * 2**total:
             # A fix that leaves a quarter of the occurrences is not the fix of this cause.
@@ -113,7 +119,7 @@ def attribute_scenario(run: Runner, scenario: Scenario) -> Attribution:
     if not _has_passed(run("fixed", scenario)):
         return "fails on the fixed release"
     is_confirmed = _has_passed(patched) and (
-        _has_equal_faults(affected, patched) or _is_rarer_with_patch(run, scenario, affected)
+        _has_equal_faults(affected, patched) or _is_rarer_with_patch(run, scenario, affected, patched)
     )
     return "saved" if is_confirmed else "unconfirmed"
 
