@@ -1,12 +1,18 @@
 """A suspended thread exposes a race that no preemption at a call does, and is never a busy loop."""
 
+from contextlib import nullcontext
+from unittest.mock import Mock
+
 import pytest
 from hooked_programs import HookedCluster
 
 from forkhunt.cli.main import run_command
+from forkhunt.cluster.admin import campaigns
+from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer.thread_stage import ThreadStage
-from forkhunt.model.scenario import Crash, Match, Observe, Suspend
-from forkhunt.model.scenario_codec import format_scenario
+from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Crash, Match, Observe, Suspend, add_rules
+from forkhunt.model.scenario_codec import encode_scenario, format_scenario
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.suspension_sites import find_sites
@@ -88,15 +94,36 @@ def test_suspension_at_any_instruction_of_locked_code_changes_no_value(tmp_path,
         assert (result.ending, result.failures, result.divergences) == ("finished", (), ())
 
 
-def test_counted_spin_on_a_suspended_thread_is_an_error_and_no_busy_loop(tmp_path):
-    cluster = HookedCluster(
-        tmp_path, "race", "c", LOCKS + 'environment.COUNTS = "1"\nlimits.step_seconds = 5\n'
-    )
+def suspend_lock_holder(tmp_path, variable):
+    """Return a cluster with the environment variable `variable`, and a scenario that delays its unlock."""
+    settings = f'{LOCKS}environment.{variable} = "1"\nlimits.step_seconds = 5\n'
+    cluster = HookedCluster(tmp_path, "race", "c", settings)
     table = cluster.simulator.runtimes["a"].image.function_table
     sites = find_sites(table.find_functions("add_amount")[0], table)
+    cluster.run()
     # The last access releases the lock.
+    rule = Suspend(nodes=(0,), function="add_amount", instruction=sites.accesses[-1], pass_count=2)
+    return cluster, add_rules(cluster.scenario, [rule])
+
+
+def test_counted_spin_on_a_suspended_thread_is_an_error_and_no_busy_loop(tmp_path):
+    cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
     with pytest.raises(StepError, match="while a thread was suspended"):
-        cluster.run(Suspend(nodes=(0,), function="add_amount", instruction=sites.accesses[-1]))
+        cluster.simulator.run(scenario)
+
+
+def test_search_drops_a_suspension_for_which_a_counted_spin_waits(tmp_path):
+    cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
+    trial = cluster.create_unit(1).run_scenario(scenario)
+    assert (trial.scenario.rules, trial.result.ending, trial.result.failures) == ((), "finished", ())
+
+
+@pytest.mark.slow
+def test_loop_that_outlasts_the_suspension_is_a_busy_loop_and_replays(tmp_path):
+    cluster, scenario = suspend_lock_holder(tmp_path, "HANGS")
+    trial = cluster.create_unit(1).run_scenario(scenario)
+    assert [(item.node, item.message[:9]) for item in trial.result.failures] == [(0, "busy loop")]
+    assert cluster.simulator.run(scenario).trace_digest == trial.result.trace_digest
 
 
 @pytest.mark.parametrize(
@@ -113,6 +140,25 @@ def test_wrong_location_in_a_scenario_file_is_an_error(tmp_path, capsys, locatio
     (path := tmp_path / "scenario.toml").write_text(format_scenario(cluster.scenario))
     assert run_command(["simulate", str(cluster.campaign_path), str(path)]) == 2
     assert message in " ".join(capsys.readouterr().err.split())
+
+
+def test_submitted_scenario_with_a_wrong_function_is_an_error(tmp_path):
+    cluster = HookedCluster(tmp_path, "race", "c")
+    cluster.run(Suspend(nodes=(0,), function="add_amout"))
+    with pytest.raises(InputError, match="no function 'add_amout'"):
+        LocalEngine(cluster.simulator).run_scenarios([encode_scenario(cluster.scenario)], ())
+
+
+def test_submission_of_a_wrong_function_adds_no_scenario(tmp_path, monkeypatch):
+    cluster, client = HookedCluster(tmp_path, "race", "c"), Mock()
+    cluster.run(Suspend(nodes=(0,), function="add_amout"))
+    (path := tmp_path / "scenario.toml").write_text(format_scenario(cluster.scenario))
+    client.get_campaign().spec.build_set = campaigns.create_build_set("bft-daemon", 1, cluster.builds)
+    exporter = Mock(download_builds=lambda _: cluster.builds)
+    monkeypatch.setattr(campaigns, "open_exporter", lambda _: nullcontext(exporter))
+    with pytest.raises(InputError, match=r"scenario.toml: rules\[0\].function: .* 'add_amout'"):
+        campaigns.submit_files(client, "campaign", [path])
+    client.submit_scenarios.assert_not_called()
 
 
 def search_divergence(stage, unit, run_count):

@@ -12,9 +12,11 @@ from two_bug_daemon import (
 
 from forkhunt.engine.local import LocalEngine
 from forkhunt.explain.wording import format_evidence
+from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.finding import Cause
 from forkhunt.model.grouping import can_share_id, compare_causes
 from forkhunt.model.scenario import Crash, Match, Pause
+from forkhunt.model.work import ExploreRequest
 from forkhunt.simulator.result import Hit
 from forkhunt.triage.causes.spectra import CLOSE_DISTANCE
 from forkhunt.triage.detection.sink import collect_reports
@@ -95,8 +97,19 @@ def test_only_the_search_of_blocked_builds_postpones_a_stall(simulator, is_searc
     scenario = create_cluster(simulator, *NOISE)
     stalled = simulator.run(scenario)._replace(ending="stall", trace_digest="1")
     with observe_task(simulator, [Cause("known", "", ("a",))] * has_hit) as builder:
-        builder.is_searching, event_count = is_searching, simulator.executed_event_count
+        builder.can_postpone_stalls, event_count = is_searching, simulator.executed_event_count
         builder.add_run(scenario, stalled, is_unique=True)
     is_postponed = simulator.executed_event_count == event_count
     assert is_postponed == (is_searching and has_hit)
     assert scenario in builder.sink.list_kept_scenarios() or not is_postponed
+
+
+@pytest.mark.parametrize("is_check", [False, True])
+def test_check_tests_a_stall_despite_a_hit_of_its_base(simulator, is_check):
+    scenario = create_cluster(simulator, *NOISE)
+    stalled = simulator.run(scenario)._replace(ending="stall", trace_digest="1")
+    with observe_task(simulator, [Cause("of the base", "", ("a",))]) as builder:
+        SearchUnit(ExploreRequest(1, 1, is_check=is_check), builder)
+        event_count = simulator.executed_event_count
+        builder.add_run(scenario, stalled, is_unique=True)
+    assert (simulator.executed_event_count > event_count) == is_check

@@ -26,8 +26,8 @@ class RunCounter:
         # By field of `Statistics`.
         self.counts: Counter[str] = Counter()
         self.new_hits: list[Hit] = []
-        # Whether the runs are generated, so that later ones can show a problem again.
-        self.is_searching = False
+        # Whether the runs are generated, and a hit decides the verdict while later builds rerun the stalls.
+        self.can_postpone_stalls = False
         self.build_work: dict[str, int] = {}
         self.cpu_meter = CpuMeter()
         self._node_counts: Counter[int] = Counter()

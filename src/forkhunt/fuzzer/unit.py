@@ -12,14 +12,14 @@ from forkhunt.fuzzer.run_costs import compute_run_limit, has_costly_startup
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.limits import MAX_TESTED_SKEW_MS
-from forkhunt.model.scenario import Rule, Scenario, Skew, Submit
+from forkhunt.model.scenario import Rule, Scenario, Skew, Submit, Suspend
 from forkhunt.model.upgrades import format_upgrade
 from forkhunt.model.work import AuditSample, ExploreRequest, FeedbackSources, SearchOptions
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.descriptions import get_description
-from forkhunt.runtimes.interface import CatchUpError, ClockSkewError
+from forkhunt.runtimes.interface import CatchUpError, ClockSkewError, SuspensionWaitError
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
@@ -39,7 +39,7 @@ class SearchUnit:
 
     def __init__(self, request: ExploreRequest, counter: RunCounter) -> None:
         self.request, self.counter, self.simulator = request, counter, counter.simulator
-        counter.is_searching = True
+        counter.can_postpone_stalls = not request.is_check
         self.corpus = Corpus(self.simulator, request.corpus)
         self.is_guided = request.options.strategy == "guided"
         sources = structs.astuple(request.options.feedback)
@@ -93,6 +93,12 @@ class SearchUnit:
             if trial.result.failures or trial.result.divergences or isinstance(error, CatchUpError):
                 return trial
             raise
+        except SuspensionWaitError:
+            # The daemon has continued after the wait, so only the harness's own choice is at fault.
+            self.counter.add_unfired_rules(rule for rule in scenario.rules if isinstance(rule, Suspend))
+            rules = tuple(rule for rule in scenario.rules if not isinstance(rule, Suspend))
+            reduced = structs.replace(scenario, rules=rules)
+            return self.run_scenario(reduced, has_shadows=has_shadows, collects_features=collects_features)
 
     def _reduce_skews(self, scenario: Scenario) -> Scenario:
         """Keep each clock so close that a daemon's work to catch up cannot excuse a busy loop."""

@@ -171,6 +171,8 @@ class ExploreRequest(Record):
     is_first: bool = False
     # The scenarios of earlier findings and reports, around which a share of the unit searches.
     regressions: tuple[bytes, ...] = ()
+    # A check of a pull request passes despite the hits of its base, and stores no scenario for later builds.
+    is_check: bool = False
 
 
 class DuplicateHits(Record):

@@ -37,6 +37,10 @@ class CatchUpError(ClockSkewError):
     """The daemon's description expects that, with `limits.catches_up`."""
 
 
+class SuspensionWaitError(HostLimitError):
+    """A thread ran without a call until a suspended one resumed. The host has chosen that instant."""
+
+
 class SnapshotError(Exception):
     """An instance cannot be saved in its current state, or the host has destroyed a snapshot."""
 

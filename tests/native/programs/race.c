@@ -6,7 +6,7 @@
 
 static volatile long total;
 static volatile long spin_count;
-static int spin_lock, is_locking, is_counting;
+static int spin_lock, is_locking, is_counting, is_hanging;
 
 __attribute__((noinline)) void add_amount(long amount) {
     while (is_locking && __atomic_exchange_n(&spin_lock, 1, __ATOMIC_ACQUIRE)) {
@@ -20,6 +20,9 @@ __attribute__((noinline)) void add_amount(long amount) {
 
 static void *run_worker(void *amount) {
     usleep(5000 * (long)amount);
+    if (is_hanging && __atomic_load_n(&spin_lock, __ATOMIC_ACQUIRE)) {
+        for (;;) spin_count++;
+    }
     add_amount((long)amount);
     return NULL;
 }
@@ -27,6 +30,7 @@ static void *run_worker(void *amount) {
 int main(void) {
     is_locking = getenv("LOCKS") != NULL;
     is_counting = getenv("COUNTS") != NULL;
+    is_hanging = getenv("HANGS") != NULL;
     setvbuf(stdout, NULL, _IOLBF, 0);
     for (int height = 1;; height++) {
         pthread_t threads[2];

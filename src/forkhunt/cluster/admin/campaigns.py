@@ -23,6 +23,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_CORE_HOURS, Campaign, parse_duration
 from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Scenario, Suspend
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import Strategy
 
@@ -96,12 +97,30 @@ def submit_files(client: ClusterClient, campaign: str, paths: Sequence[Path]) ->
     with open_exporter(client) as exporter:
         get_builds = partial(exporter.download_builds, build_set)
         scenarios = [load_scenario(path, build_set.builds, get_builds) for path in paths]
-    for path, scenario in zip(paths, scenarios, strict=True):
-        if scenario.protocol != build_set.protocol:
-            raise InputError(f"{path}: expected protocol {build_set.protocol!r}, got {scenario.protocol!r}")
+        for path, scenario in zip(paths, scenarios, strict=True):
+            if scenario.protocol != build_set.protocol:
+                raise InputError(
+                    f"{path}: expected protocol {build_set.protocol!r}, got {scenario.protocol!r}"
+                )
+        if any(isinstance(rule, Suspend) for scenario in scenarios for rule in scenario.rules):
+            _validate_suspensions(paths, scenarios, get_builds())
     for batch in _split_batches(map(encode_scenario, scenarios)):
         status = client.submit_scenarios(campaign, batch)
     return status
+
+
+def _validate_suspensions(
+    paths: Sequence[Path], scenarios: Sequence[Scenario], builds: Mapping[str, Build]
+) -> None:
+    from forkhunt.simulator.simulator import create_simulator
+    from forkhunt.simulator.suspension_validation import validate_suspensions
+
+    simulator = create_simulator(load_protocol(scenarios[0].protocol), builds)
+    for path, scenario in zip(paths, scenarios, strict=True):
+        try:
+            validate_suspensions(simulator, scenario)
+        except FieldError as error:
+            raise InputError(f"{path}: {error}") from None
 
 
 def _split_batches(scenarios: Iterable[bytes]) -> Iterator[list[bytes]]:

@@ -183,6 +183,7 @@ def _call_engine(
                 corpus=corpus,
                 coverage_share=0.0 if is_check_id(task.campaign) else COVERAGE_SHARE,
                 campaign=task.campaign,
+                is_check=is_check_id(task.campaign),
                 is_first=task.first_part + job.part == 0,
                 known=known,
                 known_reports=known_reports,

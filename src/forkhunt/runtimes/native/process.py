@@ -8,11 +8,13 @@ import struct
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cache, partial
 from random import Random
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, NoReturn
 
 from forkhunt.files.native.archive import EXECUTABLE_PATH
 from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS, Limits
 from forkhunt.model.revision import CURRENT_REVISION, Revision
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
+from forkhunt.runtimes.interface import SuspensionWaitError
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
 from forkhunt.runtimes.native.errors import (
     ClientError,
@@ -98,9 +100,15 @@ _MAX_SPIN_NS: Final = 8 * SECOND_NS
 # After so many calls in one step, other threads may be waiting for a suspended one, which then resumes.
 _SUSPENSION_CALL_COUNT: Final = 50_000
 _COUNTED_SPIN_MESSAGE: Final = (
-    "exceeded its CPU time while a thread was suspended, as a loop without calls that counts its iterations "
-    "does if it waits for that thread; set search.stages.threads = 0 for such a daemon"
+    "made no call for too long while a thread was suspended, as a loop that counts its iterations does if "
+    "it waits for that thread; remove that `suspend` rule"
 )
+# After this share of a step's CPU time without a call, the suspended threads get `_RELEASE_NS` to end the
+# loop. Probes double their interval, so one is certain to come between this share and the limit.
+_COUNTED_SPIN_SHARE: Final = 0.4
+_RELEASE_NS: Final = SECOND_NS
+# Two endless loops would otherwise take turns forever.
+_MAX_RELEASE_COUNT: Final = 8
 # In one of this many Go processes, the monitor thread runs as on a real host, so no schedule is lost.
 _AWAKE_MONITOR_PERIOD: Final = 9
 _SYSCALL_SIZE: Final = 2
@@ -216,6 +224,7 @@ class Process:
         self._go_monitor = GoMonitor(sandbox, scheduler) if is_go and seed % _AWAKE_MONITOR_PERIOD else None
         self.call_hooks: dict[int, list[Callable[[], bool]]] = {}
         self.resumptions: list[Callable[[], None]] = []
+        self._release_count = 0
         if revision >= Revision.SPIN_LOOPS:
             sandbox.on_poll_timeout = self._spin_detector.request_probe
 
@@ -324,6 +333,33 @@ class Process:
         for resume_thread in list(self.resumptions):
             resume_thread()
 
+    def _is_waiting_for_suspension(self) -> bool:
+        """Test whether the interrupted thread can be in a counted loop that only a suspended one ends."""
+        if not self.resumptions or self._release_count >= _MAX_RELEASE_COUNT:
+            return False
+        limit_seconds = _COUNTED_SPIN_SHARE * self._sandbox.get_limit_seconds()
+        return self._spin_detector.read_period_seconds() > limit_seconds
+
+    def _release_counted_spin(self, thread: Thread) -> NoReturn:
+        """Suspend `thread` instead of the others. If its loop still does not end, `run` raises that error.
+
+        The count of its iterations depends on the host, so the process must not outlive this step.
+        """
+        scheduler = self.scheduler
+        self._resume_threads()
+        self._release_count += 1
+        CPU_LIMIT.timeout_count += 1
+
+        def resume_thread() -> None:
+            del scheduler.deadlines[resume_thread]
+            self.resumptions.remove(resume_thread)
+            scheduler.runnable.append(thread)
+
+        scheduler.deadlines[resume_thread] = end_ns = scheduler.get_time() + _RELEASE_NS
+        self.resumptions.append(resume_thread)
+        self.run(end_ns, self._sandbox.endless_factor)
+        raise SuspensionWaitError(f"{self._image.name} {_COUNTED_SPIN_MESSAGE}")
+
     def close_descriptors(self) -> None:
         """Close the files and connections, as the end of a process does."""
         for number in list(self._descriptors.entries):
@@ -430,6 +466,8 @@ class Process:
                 self._reset_cpu_time()
                 return True
             elif sandbox.frame[SIGNAL_INFO_OFFSET] == INTERRUPT_SIGNAL:
+                if self._is_waiting_for_suspension():
+                    self._release_counted_spin(thread)
                 sandbox.resume()
 
     def _fail_call(self, number: int, error: DeniedCallError) -> int:

@@ -260,11 +260,12 @@ class Sandbox:
         if self._cpu_deadline is None:
             # Reading the CPU time takes two system calls, and nearly every step ends before it matters.
             if time.monotonic() - self._interval_start > _UNMETERED_SECONDS:
-                self._cpu_deadline = self._read_cpu_time() + self._get_limit_seconds()
+                self._cpu_deadline = self._read_cpu_time() + self.get_limit_seconds()
         elif self._read_cpu_time() > self._cpu_deadline:
             self._cpu_deadline += self._extend_limit()
 
-    def _get_limit_seconds(self) -> float:
+    def get_limit_seconds(self) -> float:
+        """Return the CPU time that the current interval may take."""
         factor = self.endless_factor if self.is_overdue and self.endless_factor else CPU_LIMIT.factor
         return STEP_CPU_SECONDS * self.limit_factor * factor
 
@@ -278,8 +279,8 @@ class Sandbox:
             raise CpuTimeError(BUSY_LOOP_MESSAGE)
         if self.endless_factor <= CPU_LIMIT.factor:
             raise StepLimitError(BUSY_LOOP_MESSAGE)
-        used_seconds, self.is_overdue = self._get_limit_seconds(), True
-        return self._get_limit_seconds() - used_seconds
+        used_seconds, self.is_overdue = self.get_limit_seconds(), True
+        return self.get_limit_seconds() - used_seconds
 
     @contextlib.contextmanager
     def exclude_cpu_time(self) -> Iterator[None]:

@@ -124,6 +124,11 @@ class SpinDetector:
             registers[stub.FLAGS] &= ~TRAP_FLAG
             self._next_probe_s = sandbox.read_client_cpu_time() + elapsed_s
 
+    def read_period_seconds(self) -> float:
+        """Return the CPU time that the interrupted thread has used since its last call."""
+        is_current = self._sandbox.words[stub.CLOCK_NS] == self._clock_ns
+        return self._sandbox.read_client_cpu_time() - self._start_s if is_current else 0.0
+
     def is_released(self, loop: SpinLoop) -> bool:
         """Test whether the parked thread could now leave its loop."""
         thread = loop.thread
