@@ -15,7 +15,7 @@ from forkhunt.explain.wording import format_stored_values
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.description import Description, NodeList, create_variables
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Crash, Match, Submit
+from forkhunt.model.scenario import Crash, Match, Pause, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.triage.detection.reports import is_report_reproduced
@@ -87,6 +87,16 @@ def test_a_value_that_differs_without_faults_is_a_blocking_report_and_no_candida
     if report:
         scenario = decode_scenario(report.scenario, cluster.simulator.protocol)
         assert is_report_reproduced(cluster.simulator, scenario, report)
+
+
+def test_hit_that_a_self_disagreement_replaces_is_kept_for_later_builds(cluster):
+    """Its faults can show a second bug, which the report's scenario lacks."""
+    cluster.write_campaign(daemon=QUERY.replace("result.0.value", "time"))
+    cluster.run(Pause(nodes=(0,), duration_ms=10), heights=1)
+    engine, encoded = LocalEngine(cluster.simulator), encode_scenario(cluster.scenario)
+    (report,) = engine.run_scenarios([encoded], ()).reports
+    assert (report.kind, report.scenario != encoded) == ("self_disagreement", True)
+    assert encoded in engine.take_observations().hit_scenarios
 
 
 def test_self_disagreement_shows_both_values_and_the_requests(cluster):

@@ -1,15 +1,17 @@
 """The message of a daemon's failure has its assertion, however much the daemon logged before it."""
 
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from forkhunt.model.description import LogPatterns
 from forkhunt.model.failures import get_backtrace, list_failure_frames
 from forkhunt.model.finding import Report
+from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.native.console import Console
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.triage.detection.reports import find_report_evidence, identify_failure
+from forkhunt.triage.verification.problems import ProblemFilter
 
 
 @pytest.mark.parametrize("first_line", [b"", b"INFO main.c:9: the panic handler is set\n"])
@@ -57,3 +59,12 @@ def test_stored_report_with_a_hash_in_its_key_is_still_shown():
         failures=(failure,)
     )
     assert find_report_evidence(Mock(), result, report) == failure
+
+
+def test_fix_test_recognizes_a_stored_report_with_a_hash_in_its_key():
+    message = "exited with status 2: panic: magic :148FE9823215 is invalid"
+    report, builder = Report("client_failure", f"a: {message}", "a", message, b""), MagicMock()
+    builder.sink.report_filter.confirmed_identities = {identify_failure(ClientFailure(0, "a", 0, message))}
+    problems = ProblemFilter(builder, Mock(report=report), (), (), ("a",))
+    scenario = Scenario(version=1, protocol="daemon", clients=("a",), stakes=(1,))
+    assert [reason.code for reason in problems.list_problems(scenario)] == ["same_cause"]

@@ -106,7 +106,7 @@ _COUNTED_SPIN_MESSAGE: Final = (
 # After this share of a step's CPU time without a call, the suspended threads get `_RELEASE_NS` to end the
 # loop. Probes double their interval, so one is certain to come between this share and the limit.
 _COUNTED_SPIN_SHARE: Final = 0.4
-_RELEASE_NS: Final = SECOND_NS
+_RELEASE_NS: Final = 100 * MILLISECOND_NS
 # Two endless loops would otherwise take turns forever.
 _MAX_RELEASE_COUNT: Final = 8
 # In one of this many Go processes, the monitor thread runs as on a real host, so no schedule is lost.

@@ -204,6 +204,8 @@ class ObservationSink:
         )
         if (evidence := find_self_disagreement(simulator, hit, is_suspected=is_suspected)) is None:
             return False
+        # The report's scenario lacks the faults of `hit`, which can show a second bug.
+        self._checker.kept_scenarios.append(hit.scenario)
         for divergence in evidence.divergences:
             self.claim_divergence(divergence)
         identity = KnownReport("self_disagreement", evidence.client, evidence.client)

@@ -6,7 +6,7 @@ Every problem becomes an item of its own. One with another symptom does not dela
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import Final
 
-from forkhunt.model.finding import Cause, KnownReport, ReportKind
+from forkhunt.model.finding import Cause, KnownReport, Report, ReportKind
 from forkhunt.model.fixes import FixReason, FixTarget
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.symptoms import list_symptoms
@@ -23,7 +23,7 @@ _MERGED_KINDS: Final[dict[ReportKind, ReportKind]] = {"lag": "stall"}
 _KINDS_WITHOUT_VALUES: Final = (*STALL_KINDS, "client_failure", "slow_step")
 
 
-def _get_symptom(identity: KnownReport) -> object:
+def _get_symptom(identity: KnownReport | Report) -> object:
     """Return what `identity` shares with the same report on other builds."""
     return (
         _MERGED_KINDS.get(identity.kind, identity.kind),
@@ -133,5 +133,5 @@ class ProblemFilter:
         return identity.kind == "self_disagreement" or _get_symptom(identity) in self._rule_symptoms
 
     def _is_recurrence(self, identity: KnownReport) -> bool:
-        is_equal = self._report is not None and _get_symptom(identity) == _get_symptom(self._report.identity)
+        is_equal = self._report is not None and _get_symptom(identity) == _get_symptom(self._report)
         return is_equal and self._names_successor(identity)
