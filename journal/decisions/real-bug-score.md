@@ -48,8 +48,13 @@ were read as excerpts, and the CometBFT advisories through their fix and the Go 
 | **The form passes with the bug's fix alone** | A counterfactual. It needs a patch for each bug, of 1 to 15 lines. |
 
 A patch can change the timing too. So the two runs must have equal events until the last fault, or a sign test over up to 96 other
-seeds must show at the 1% level that the symptom is rarer. Otherwise the form is `unconfirmed`, and does not count. The form's own seed
-is no sample, because it was selected for its result. The test is repeated after each seed, so its real error rate is somewhat higher.
+seeds must show at the 0.5% level that the symptom is rarer. Otherwise the form is `unconfirmed`, and does not count. The form's own seed
+is no sample, because it was selected for its result. The test is repeated after each seed, so its real error rate is up to 0.6%.
+At the 1% level, that rate was up to 0.8% with 48 seeds, and 1.1% with 96. These are from 20,000 simulated tests for each of several rates of the symptom.
+
+Half of the seeds start faults at fixed delays. Those of the affected build alone counted a patch that only moves another bug's window by 1 ms,
+so the patched build must pass at its own delays too. If a fault never starts on the patched build, it has none, and that error remains possible.
+The checks below predate both changes.
 
 | Check | Result |
 |---|---|

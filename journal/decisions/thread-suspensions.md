@@ -24,8 +24,15 @@ are shared by all nodes. Without data races only the order of synchronizations m
 ## No false busy loop
 
 Other threads can wait for the suspended one without blocking. If they all spin, or make 50,000 calls in a step, it resumes early. Both are
-functions of the run alone. A loop that counts its iterations has no such point, so it gives an error that blames no client. Go's own runtime gets no
-suspensions from the search, because its allocator has such loops.
+functions of the run alone. A loop that counts its iterations has no such point. Go's own runtime gets no suspensions from the search, because its allocator
+has such loops.
+
+| Option for a counted loop | Assessment |
+|---|---|
+| An error that blames no client | The first version. The search's own choice kept a correct daemon from being `clean`. |
+| Drop the suspensions at that error | It would also drop a true endless loop that the race causes. |
+| Resume the thread, and go on with the run | The count depends on the host, so the run would not replay. |
+| **Resume the thread only to see whether the loop ends** | Chosen. If it ends, the search drops the suspensions. If not, it is a `busy loop`, which replays. |
 
 ## What failed
 
