@@ -191,7 +191,14 @@ def measure_next_release(cluster: Cluster, client: ClusterClient, seconds: float
     while (status := client.get_campaign(campaign)).task_counts.get("recheck"):
         time.sleep(0.2)
     print(f"the next release has rechecked all findings after {time.monotonic() - started_at:.0f} s")
-    while not status.close_reason or {item.code for item in status.verdict.reasons} == {"work"}:
+    awaited_codes = {"work", "omitted_hits"}
+    while not status.close_reason or (
+        status.verdict.reasons and all(item.code in awaited_codes for item in status.verdict.reasons)
+    ):
+        for reason in status.verdict.reasons:
+            if reason.code == "omitted_hits" and (subject := reason.subject):
+                print(f"it needs a waiver: {reason.message}")
+                client.make_decision(api.DecisionRequest(subject, "waive", subject, "a benchmark", campaign))
         time.sleep(0.2)
         status = client.get_campaign(campaign)
     reasons = [reason.message for reason in status.verdict.reasons]

@@ -49,12 +49,14 @@ def test_bug_that_only_a_counted_occurrence_shows_blocks_later_builds(cluster, m
 
 
 @pytest.mark.parametrize("kind", ["client_failure", "lag"])
-def test_kept_occurrences_of_a_frequent_report_are_bounded(cluster, monkeypatch, kind):
+def test_occurrences_beyond_the_limit_are_omitted_and_forbid_clean(cluster, monkeypatch, kind):
     monkeypatch.setattr(tuning, "MAX_HITS_PER_CLASS", 40)
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 40)
     run_frequent_report(cluster, monkeypatch, kind)
     assert (
         40 <= sum(record.hit_count for record in list_records(cluster, records.HitsKept)) < SCENARIO_COUNT / 2
     )
+    assert get_codes(complete_campaign(cluster, Behavior(), gate=GATE)) == {"omitted_hits"}
 
 
 def test_counted_lags_are_rerun_only_once_a_campaign_blocks_on_them(cluster, worker, monkeypatch):

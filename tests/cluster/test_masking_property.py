@@ -7,6 +7,7 @@ No other scenario shows the rare bug, so the verdict depends on that one reachin
 from random import Random
 
 import pytest
+from cluster_harness import get_codes
 from fake_engine import Behavior
 from test_counted_occurrences import complete_campaign
 from test_regression_set import list_records
@@ -34,9 +35,13 @@ def list_searched_scenarios(cluster):
     )
 
 
+@pytest.mark.parametrize("has_limit", [False, True])
 @pytest.mark.parametrize("seed", range(8))
-def test_bug_that_an_added_one_masked_blocks_the_next_release(cluster, monkeypatch, seed):
+def test_bug_that_an_added_one_masked_blocks_the_next_release(cluster, monkeypatch, seed, has_limit):
+    """The hits exceed the bounds of their classes, and with `has_limit` that of their builds too."""
     random = Random(seed)
+    monkeypatch.setattr(tuning, "MAX_HITS_PER_CLASS", 1)
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 1 if has_limit else tuning.MAX_KEPT_HITS)
     monkeypatch.setattr(tuning, "MAX_UNMINIMIZED_REPORTS", 1)
     cluster.start_worker("worker-0", 2)
     first = cluster.start_campaign(FREQUENT_BUGS[seed % len(FREQUENT_BUGS)], seed=seed, scenario_limit=200)
@@ -48,5 +53,6 @@ def test_bug_that_an_added_one_masked_blocks_the_next_release(cluster, monkeypat
     scenario = random.choice(list_searched_scenarios(cluster))
     rare = random.choice((Behavior(traps=(scenario,)), Behavior(witnesses={scenario: "rare"})))
     verdict = complete_campaign(cluster, rare, gate=GATE)
-    assert {reason.code for reason in verdict.reasons} & {"finding", "report"}
-    assert complete_campaign(cluster, Behavior(), gate=GATE).verdict == "clean"
+    omission_codes = {"omitted_hits"} if has_limit else set()
+    assert get_codes(verdict) & {"finding", "report", *omission_codes}
+    assert get_codes(complete_campaign(cluster, Behavior(), gate=GATE)) == omission_codes

@@ -37,12 +37,16 @@ def list_records(cluster: ThreadCluster, record_type: type) -> list:
 
 
 def create_outcome(prefix: str = "", **hit_counts: int) -> tasks.Explored:
-    """Return a result with these numbers of hits, by class. Each scenario is CLASS-PREFIXINDEX."""
+    """Return a result with these numbers of hits, by class. Each scenario is CLASS-PREFIXINDEX.
+
+    The hits of the class "bug" are tied to that cause.
+    """
     duplicates = []
     for hit_class, count in hit_counts.items():
         scenarios = tuple(f"{hit_class}-{prefix}{index}".encode() for index in range(count))
         sample = fake_engine.create_reproduction(scenarios[0], "bug")
-        duplicates.append(DuplicateHits("bug", count, sample, (), scenarios, hit_class))
+        tied, ambiguous = (scenarios, ()) if hit_class == "bug" else ((), scenarios)
+        duplicates.append(DuplicateHits("bug", count, sample, tied, ambiguous, hit_class))
     return tasks.Explored(ExploreResult(fake_engine.create_statistics(4), duplicates=tuple(duplicates)))
 
 
@@ -91,6 +95,15 @@ class Releases(MemoryCluster):
         self.run_until_idle(self.run_task)
         return self.get_status(campaign).verdict
 
+    def waive_omission(self, verdict: api.Verdict) -> api.Verdict:
+        """Waive the only reason of `verdict`, and return the next verdict."""
+        [reason] = verdict.reasons
+        assert reason.code == "omitted_hits" and reason.subject
+        builds = self.state.builds[self.state.campaigns[verdict.campaign].build_set]
+        waiver = api.Decision("1", "waive", reason.subject, builds.digest_key, "a reason", "admin", 0.0)
+        self.save_record(records.DecisionMade(waiver))
+        return self.get_status(verdict.campaign).verdict
+
     def count_classes(self) -> Counter[str]:
         return Counter(item.partition(b"-")[0].decode() for item in self.rerun_scenarios if b"-" in item)
 
@@ -101,13 +114,17 @@ def small_bounds(monkeypatch):
         "MAX_HITS_PER_CLASS": 100,
         "MAX_HITS_PER_CAUSE": 150,
         "RESERVED_HITS_PER_CLASS": 8,
+        "MAX_KEPT_HITS": 50,
     }.items():
         monkeypatch.setattr(tuning, name, value)
 
 
 @pytest.mark.parametrize("unit_count", [3, 100])
-def test_rare_bug_behind_a_frequent_one_blocks_the_next_release_however_long_the_campaign(unit_count):
+def test_rare_bug_behind_a_frequent_one_blocks_the_next_release_however_long_the_campaign(
+    monkeypatch, unit_count
+):
     """The last unit has the only hit of the rare bug, which is counted under the frequent one's finding."""
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", tuning.MAX_HITS_PER_CLASS)
     classes = {f"frequent{index}": 400 for index in range(5)}
     outcomes = [create_outcome(f"{unit}.", **classes) for unit in range(unit_count)]
     releases = Releases()
@@ -117,14 +134,53 @@ def test_rare_bug_behind_a_frequent_one_blocks_the_next_release_however_long_the
     assert releases.verify_release(1).verdict == "blocked"
 
     releases.hits.clear()
-    verdict = releases.verify_release(2)
+    verdict = releases.waive_omission(releases.verify_release(2))
     kept_count = releases.count_classes().total()
     # The minimized form counts toward the limit, and the rare hit is beyond it.
     assert kept_count == tuning.MAX_HITS_PER_CAUSE
     assert (verdict.verdict, verdict.dropped_hit_count) == ("clean", 2000 * (unit_count + 1) + 1 - kept_count)
 
 
-def test_each_release_keeps_some_hits_of_a_full_class_until_twice_its_limit(small_bounds):
+def test_ambiguous_hit_beyond_the_bound_of_its_class_blocks_the_next_release():
+    releases = Releases()
+    outcomes = (create_outcome(f"{unit}.", a=tuning.MAX_HITS_PER_CLASS) for unit in range(3))
+    releases.search_release(0, *outcomes)
+    releases.hits[b"a-2.7"] = "rare"
+    assert releases.verify_release(1).verdict == "blocked"
+
+
+def test_untested_scenarios_of_a_frequent_bug_do_not_displace_a_later_one():
+    """The untested occurrences of a trap, untested stalls and unclaimed divergences share one class."""
+    groups = [b"trap-%d" % index for index in range(2 * tuning.MAX_HITS_PER_CLASS)], [b"fork-0"]
+    outcomes = (
+        msgspec.structs.replace(create_outcome(), observations=Observations(hit_scenarios=tuple(group)))
+        for group in groups
+    )
+    releases = Releases()
+    releases.search_release(0, *outcomes)
+    releases.hits[b"fork-0"] = "rare"
+    assert releases.verify_release(1).verdict == "blocked"
+
+
+def test_tied_hits_are_bounded_and_need_no_waiver():
+    releases = Releases()
+    releases.search_release(0, *(create_outcome(f"{unit}.", bug=1000) for unit in range(5)))
+    verdict = releases.verify_release(1)
+    assert releases.count_classes() == {"bug": tuning.MAX_HITS_PER_CLASS}
+    assert (verdict.verdict, verdict.dropped_hit_count) == ("clean", 5000 - tuning.MAX_HITS_PER_CLASS)
+
+
+def test_one_waiver_of_omitted_hits_covers_all_builds_and_the_rest_of_their_campaign(small_bounds):
+    releases = Releases()
+    releases.search_release(0, *(create_outcome(f"{unit}.", a=80) for unit in range(5)))
+    assert sum(isinstance(record, records.HitsOmitted) for record in releases.log.records) == 1
+    releases.waive_omission(releases.verify_release(1))
+    verdict = releases.verify_release(2)
+    assert (verdict.verdict, verdict.waiver_count, verdict.dropped_hit_count) == ("clean", 1, 300)
+
+
+def test_each_release_keeps_some_hits_of_a_full_class_until_twice_its_limit(small_bounds, monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 0)
     releases = Releases()
     counts = []
     for release in range(16):
@@ -216,7 +272,11 @@ def test_real_workers_omit_the_hits_of_a_full_class_and_verdicts_count_them(
     batches = list_records(cluster, records.HitsKept)
     assert tuning.MAX_HITS_PER_CLASS <= sum(record.hit_count for record in batches) < HIT_COUNT / 2
 
-    verdict = cluster.wait_until_settled(cluster.start_campaign(scenario_limit=4)).verdict
+    campaign = cluster.start_campaign(scenario_limit=4)
+    [reason] = cluster.wait_until_settled(campaign).verdict.reasons
+    assert reason.code == "omitted_hits"
+    cluster.admin.make_decision(api.DecisionRequest("1", "waive", reason.subject, "a reason", campaign))
+    verdict = cluster.admin.get_verdict(campaign)
     count, report = verdict.dropped_hit_count, gate_reports.GateReport(verdict)
     assert verdict.verdict == "clean" and HIT_COUNT / 2 < count < HIT_COUNT
     assert f"not kept for reruns: {count}" in cluster_text.format_verdict(verdict)

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
+from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http import token_check
 from forkhunt.cluster.coordinator.replication import log, quorum
@@ -69,6 +70,18 @@ def skip_hit_reruns() -> None:
     _skip_reruns("hits", "reproduction")
 
 
+def omit_all_hits() -> None:
+    """This one alone is no defect."""
+    tuning.MAX_KEPT_HITS = tuning.MAX_HITS_PER_CLASS = 0
+
+
+def ignore_omissions() -> None:
+    omit_all_hits()
+    gate._find_omitted_hits = lambda state, all_builds: ()
+    # Until its cause is known, the hit is a candidate.
+    _skip_reruns("reproduction")
+
+
 def skip_submitted_reruns() -> None:
     _skip_reruns("submitted")
 
@@ -101,6 +114,8 @@ VARIANTS = {
         skip_fsync,
         skip_build_verification,
         skip_hit_reruns,
+        omit_all_hits,
+        ignore_omissions,
         skip_submitted_reruns,
         ignore_reports,
         ignore_stops,

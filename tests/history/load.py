@@ -200,9 +200,11 @@ class Load:
         submit_at_rate(self._options.writes_per_second, submit_write, self._is_stopped)
 
     def _wait_for_verdict(self, campaign: str) -> None:
-        while (verdict := self.client.query_gate(FAILOVER, campaign).verdict) not in ("clean", "blocked"):
+        while (reply := self.client.query_gate(FAILOVER, campaign)).verdict not in ("clean", "blocked"):
+            if {reason.code for reason in reply.reasons} == {"omitted_hits"}:
+                return  # No further task changes that verdict.
             self._sleep(2 * RETRY_DELAY_S)
-        if verdict == "clean":
+        if reply.verdict == "clean":
             for _, queries in self._query_loads:
                 queries.add_clean_campaign(campaign)
 

@@ -69,6 +69,11 @@ def test_load_command_audits_the_cluster_after_sigterm(tmp_path: Path) -> None:
     assert select_events(load_history(tmp_path / "history"), Audit)
 
 
+def test_cluster_that_omits_hits_keeps_its_promises(tmp_path: Path) -> None:
+    events = record_history(tmp_path, ("kill", "worker_kill", "power_loss"), "omit_all_hits", ["hidden"])
+    assert check_history(events) == select_events(events, UnfinishedCycle) == []
+
+
 @pytest.mark.parametrize(
     ("variant", "fault_kind", "expected_violation"),
     [
@@ -90,6 +95,7 @@ def test_broken_variant_is_caught(
     ("variant", "cycle", "expected_violations"),
     [
         ("skip_hit_reruns", "hidden", {"known_divergence"}),
+        ("ignore_omissions", "hidden", {"known_divergence"}),
         ("skip_submitted_reruns", "hidden", {"known_divergence"}),
         ("ignore_reports", "failing", {"unwaived_report", "known_failure"}),
         ("ignore_stops", "stopped", {"unwaived_stop"}),

@@ -295,7 +295,10 @@ class HitsKept(BaseRecord):
 
 
 class HitsOmitted(BaseRecord):
-    """Only earlier releases wrote it. `report_kind` is as in `HitsKept`."""
+    """A build set has left out hits that can be of a second bug. `report_kind` is as in `HitsKept`.
+
+    Earlier releases wrote one for each unit. Now only the first has one, so that a waiver stays valid.
+    """
 
     hits: OmittedHits
     report_kind: ReportKind | None = None

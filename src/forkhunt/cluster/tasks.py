@@ -92,7 +92,7 @@ class ExploreTask(BaseTask, tag="explore", kw_only=True):
 
 
 class OmittedHits(Record):
-    """`hit_count` hits of `unit` that an earlier release did not store. It ran the unit again to get them."""
+    """`hit_count` hits of `unit` that are not stored. Only earlier releases wrote any digest."""
 
     unit: ExploreTask
     digests: dict[int, bytes]

@@ -179,7 +179,7 @@ class DuplicateHits(Record):
     """Hits that evidence attributes to the known cause `signature`, with one of them as `sample`.
 
     An experiment tied each of `tied_scenarios` to the cause. The evidence for `ambiguous_scenarios` could
-    also fit another cause, so they must never be dropped. Together they are all `hit_count` hits.
+    also fit another cause, so dropping one must forbid `clean`. Together they are all `hit_count` hits.
     `hit_class` is `signature` for tied hits, and is empty if `sample` needs no analysis.
     """
 

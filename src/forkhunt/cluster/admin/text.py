@@ -55,7 +55,7 @@ def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
     """Return the description and the count of each kind of run that the verdict does not cover."""
     counts = {
         "forks beyond the fault budget, which are no findings": verdict.over_budget_fork_count,
-        "hits of known causes that were not kept for reruns": verdict.dropped_hit_count,
+        "hits that were not kept for reruns": verdict.dropped_hit_count,
     }
     return [(description, count) for description, count in counts.items() if count]
 

@@ -52,7 +52,7 @@ export function renderVerdict(verdict, time) {
     lines.push([`forks beyond the fault budget, which are no findings: ${verdict.over_budget_fork_count}`]);
   }
   if (verdict.dropped_hit_count) {
-    lines.push([`hits of known causes that were not kept for reruns: ${verdict.dropped_hit_count}`]);
+    lines.push([`hits that were not kept for reruns: ${verdict.dropped_hit_count}`]);
   }
   for (const { actor, reason, subject } of verdict.waivers) {
     lines.push([`waived by ${actor}: ${reason} `, subject === "restricted" ? "" : createElement("code", subject)]);

@@ -317,8 +317,11 @@ def _find_omitted_hits(state: CoordinatorState, all_builds: list[BuildState]) ->
         if (omission := reruns.find_omission(state, origin)) and any(
             item is not origin for item in all_builds
         ):
-            hits = f"{omission.hit_count:,} hits of other builds"
-            message = f"an earlier version of forkhunt omitted {hits}; they cannot be rerun"
+            campaign = min(item.id for item in state.campaign_index.list_campaigns(origin.id))
+            message = (
+                f"at least {omission.hit_count:,} hits of the builds of {campaign} exceeded the limit of "
+                "stored hits, so a second bug in them is not rerun; one waiver holds for all builds"
+            )
             yield Reason("omitted_hits", message, omission.subject)
 
 

@@ -33,7 +33,10 @@ def find_later_campaigns(state: CoordinatorState, campaign: CampaignState) -> It
                 for item in list_campaigns(state, builds)
             )
         ):
-            message = f"{later.id} on other builds is still finding scenarios that these builds must pass"
+            message = (
+                f"these builds were clean, and now wait for the end of {later.id}, which is finding "
+                "scenarios that they must pass; an admin's revival judges them on its scenarios so far"
+            )
             yield Reason("work", message, command=f"forkhunt campaign revive {campaign.id}")
 
 

@@ -1,49 +1,74 @@
-"""Writes the hits of one result that are new to the regression set, and for which their class has room."""
+"""Writes the new hits of one result to the regression set, and records an omission that forbids `clean`."""
 
+from collections import Counter
 from collections.abc import Iterable
+from typing import Final
 
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator.gate.grouping import compute_finding_id
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import regression_set
-from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
-from forkhunt.cluster.records import HitsKept
+from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.records import HitsKept, HitsOmitted
 from forkhunt.cluster.tasks import (
     MAX_BATCH_LENGTH,
     UNCLASSIFIED,
+    ExploreTask,
     HitBatch,
+    OmittedHits,
+    Task,
     compress_items,
     decompress_items,
     hash_hit_class,
 )
 from forkhunt.model.finding import Report, ReportKind
 
+# The hit class of the scenarios that triage derives from a finding.
+FORM_CLASS: Final = "forms"
+
 
 class HitWriter:
-    """`unkept_count` is the number of hits that it has left out for lack of room."""
+    """Writes the hits of `task`. Only tied hits and forms are left out without an effect on verdicts."""
 
-    def __init__(self, log: ReplicatedLog, state: CoordinatorState, builds: BuildState):
-        self.unkept_count = 0
+    def __init__(self, log: ReplicatedLog, state: CoordinatorState, task: Task):
+        self._task = task
+        # By `HitsKept.report_kind`.
+        self._kept_counts: Counter[ReportKind | None] = Counter()
+        self._unkept_counts: Counter[ReportKind | None] = Counter()
         self._log = log
         self._state = state
-        self._builds = builds
+        self._builds = state.builds[task.build_set]
         self._quotas: dict[str, regression_set.HitQuota] = {}
         self._written_ids: set[str] = set()
 
     def keep_hits(self, signature: str, hit_class: str, scenarios: Iterable[bytes]) -> None:
         """Keep `scenarios`, which are counted under the cause `signature`."""
         key = hash_hit_class(signature, hit_class)
-        self._keep_scenarios(compute_finding_id(self._builds, signature), ((key, item) for item in scenarios))
+        self._keep_scenarios(signature, ((key, item) for item in scenarios))
 
     def keep_batch(self, batch: HitBatch) -> None:
         """Keep the hits that a worker has packed."""
-        finding = compute_finding_id(self._builds, batch.signature) if batch.signature else ""
         unclassified = regression_set.get_unclassified_class(self._builds)
         classes = [unclassified if key == UNCLASSIFIED else key for key in batch.hit_classes]
-        if any(map(self._get_quota(finding).has_room, classes)):
-            self._keep_scenarios(finding, zip(classes, decompress_items(batch.data), strict=True))
+        if any(self._has_room(batch.signature, hit_class) for hit_class in set(classes)):
+            self._keep_scenarios(batch.signature, zip(classes, decompress_items(batch.data), strict=True))
         else:
-            self.unkept_count += len(classes)
+            self.count_unkept_hits(len(classes))
+
+    def count_unkept_hits(self, count: int) -> None:
+        """Count hits that are left out because their classes are full."""
+        self._unkept_counts[None] += count
+
+    def record_omissions(self) -> int:
+        """Append the first omission of these builds. Return the number of the other unkept hits."""
+        for report_kind, count in self._unkept_counts.items():
+            is_first = (report_kind or "") not in self._builds.omitted_counts
+            # A worker does not say which of its omitted hits were tied, so any of them can be ambiguous.
+            is_due = count and is_first and not self._has_free_slot(report_kind)
+            if is_due and isinstance(self._task, ExploreTask):
+                self._log.append_record(HitsOmitted(OmittedHits(self._task, {}, count), report_kind))
+                self._unkept_counts[report_kind] = 0
+        return self._unkept_counts[None]
 
     def keep_unclassified_hits(self, scenarios: Iterable[bytes], *, is_derived: bool = False) -> None:
         """Keep the `scenarios` of divergences that had no triage. `is_derived` is as in `HitsKept`."""
@@ -60,20 +85,37 @@ class HitWriter:
         report_kind = None if report.is_blocking else report.kind
         self._keep_scenarios("", ((key, item) for item in scenarios), report_kind)
 
-    def _get_quota(self, finding: str) -> regression_set.HitQuota:
-        if finding not in self._quotas:
-            self._quotas[finding] = regression_set.HitQuota(self._state, self._builds, finding)
-        return self._quotas[finding]
+    def _get_finding_id(self, signature: str) -> str:
+        return compute_finding_id(self._builds, signature) if signature else ""
+
+    def _get_quota(self, signature: str) -> regression_set.HitQuota:
+        if signature not in self._quotas:
+            finding = self._get_finding_id(signature)
+            self._quotas[signature] = regression_set.HitQuota(self._state, self._builds, finding)
+        return self._quotas[signature]
+
+    def _has_free_slot(self, report_kind: ReportKind | None) -> bool:
+        return regression_set.count_free_slots(self._builds, report_kind) > self._kept_counts[report_kind]
+
+    def _has_room(self, signature: str, hit_class: str, report_kind: ReportKind | None = None) -> bool:
+        if self._get_quota(signature).has_room(hit_class):
+            return True
+        # The hits of the other tasks do not grow with the duration of a campaign.
+        can_keep = self._has_free_slot(report_kind) or not isinstance(self._task, ExploreTask)
+        return can_keep and hit_class not in (
+            regression_set.get_tied_class(signature),
+            hash_hit_class(signature, FORM_CLASS),
+        )
 
     def _keep_scenarios(
         self,
-        finding: str,
+        signature: str,
         hits: Iterable[tuple[str, bytes]],
         report_kind: ReportKind | None = None,
         *,
         is_derived: bool = False,
     ) -> None:
-        """`hits` are pairs of a class and a scenario."""
+        """`hits` are pairs of a class and a scenario. `signature` is that of their cause, if any."""
         build_set = self._builds.build_set
         stored_ids = regression_set.get_regression_set(self._state, self._builds).scenario_ids
         # A scenario names its clients, and one copy is rerun on all builds.
@@ -83,12 +125,13 @@ class HitWriter:
             scenario_id = compute_id("hit", clients, scenario, *filter(None, [report_kind]))
             if scenario_id in stored_ids or scenario_id in self._written_ids:
                 continue
-            if (quota := self._get_quota(finding)).has_room(hit_class):
-                quota.add_hit(hit_class)
+            if self._has_room(signature, hit_class, report_kind):
+                self._get_quota(signature).add_hit(hit_class)
+                self._kept_counts[report_kind] += 1
                 self._written_ids.add(scenario_id)
                 kept.append((scenario_id, hit_class, scenario))
             else:
-                self.unkept_count += report_kind is None
+                self._unkept_counts[report_kind] += 1
         for start in range(0, len(kept), MAX_BATCH_LENGTH):
             ids, classes, scenarios = zip(*kept[start : start + MAX_BATCH_LENGTH], strict=True)
             record = HitsKept(
@@ -99,7 +142,7 @@ class HitWriter:
                 ids,
                 report_kind,
                 is_derived,
-                finding,
+                self._get_finding_id(signature),
                 classes,
             )
             self._log.append_record(record)

@@ -3,7 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from typing import Any, Final
+from typing import Any
 
 import msgspec
 from msgspec import structs
@@ -14,7 +14,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduling import report_writer
-from forkhunt.cluster.coordinator.scheduling.hit_writer import HitWriter
+from forkhunt.cluster.coordinator.scheduling.hit_writer import FORM_CLASS, HitWriter
 from forkhunt.cluster.coordinator.scheduling.recovery import detach_outdated_result
 from forkhunt.cluster.coordinator.scheduling.report_writer import MAX_MESSAGE_LENGTH
 from forkhunt.cluster.coordinator.scheduling.sampling import HitSampler
@@ -56,9 +56,6 @@ from forkhunt.model.work import (
     Statistics,
     VerifyResult,
 )
-
-# The hit class of the scenarios that triage derives from a finding.
-_FORM_CLASS: Final = "forms"
 
 _logger = logging.getLogger(__name__)
 
@@ -156,7 +153,7 @@ class _SubmissionWriter:
         self._hits: dict[str, int] = {}
         self._has_new_occurrence = False
         self._untested_counts: Counter[str] = Counter()
-        self._hit_writer = HitWriter(log, state, self._builds)
+        self._hit_writer = HitWriter(log, state, submission.task)
         self._is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
         if not self._is_repeated and not covers_lengths(state.applied, submission.required_lengths):
             # A restore can have lost what this run left out as known or sent ahead, so the task runs again.
@@ -232,6 +229,7 @@ class _SubmissionWriter:
                 self._add_candidate(sample, cpu_seconds, finder, rerun_of, hit_class)
             self._add_packed_hits(submission.outcome)
             details["stage_cpu_seconds"] = submission.outcome.stage_cpu_seconds
+        unkept_hit_count = self._hit_writer.record_omissions()
         if self._is_final:
             self._log.append_record(
                 records.TaskCompleted(
@@ -244,7 +242,7 @@ class _SubmissionWriter:
                     candidate_ids,
                     work_seconds=submission.work_seconds,
                     setup_seconds=submission.setup_seconds,
-                    unkept_hit_count=self._hit_writer.unkept_count,
+                    unkept_hit_count=unkept_hit_count,
                     check_version=records.CHECK_VERSION,
                     **details,
                 )
@@ -256,7 +254,7 @@ class _SubmissionWriter:
             position = self._log.append_payload(reproduction)
             self._count_hits(cause.signature, all(item.signature != cause.signature for item in duplicates))
             self._add_occurrence(cause, reproduction, position, reproduction, self._submission.worker)
-            self._hit_writer.keep_hits(cause.signature, _FORM_CLASS, [reproduction.scenario])
+            self._hit_writer.keep_hits(cause.signature, FORM_CLASS, [reproduction.scenario])
         for duplicate in duplicates:
             self._count_hits(duplicate.signature, duplicate.hit_count)
             self._keep_duplicate_hits(duplicate)
@@ -289,7 +287,7 @@ class _SubmissionWriter:
         for signature, count in outcome.unsampled_counts.items():
             self._count_hits(signature, count)
         if self._rerun_of is None:
-            self._hit_writer.unkept_count += outcome.omitted_count
+            self._hit_writer.count_unkept_hits(outcome.omitted_count)
             for batch in outcome.hit_batches:
                 self._hit_writer.keep_batch(batch)
 
@@ -334,7 +332,7 @@ class _SubmissionWriter:
             ):
                 self._log.append_record(records.CauseAdded(self._builds.id, cause))
             if task.rerun_of is None and analysis.minimized.scenario != candidate.scenario:
-                self._hit_writer.keep_hits(cause.signature, _FORM_CLASS, [analysis.minimized.scenario])
+                self._hit_writer.keep_hits(cause.signature, FORM_CLASS, [analysis.minimized.scenario])
         else:
             self._count_hits(analysis.cause.signature, 1)
         for finding in self._hits:

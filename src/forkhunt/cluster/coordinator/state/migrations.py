@@ -24,9 +24,6 @@ def apply_legacy_record(state: CoordinatorState, position: Position, record: rec
         case records.DuplicateKept(build_set=""):
             # Its build set is that of the next completion in `stream`.
             state.unassigned_duplicates.setdefault(stream, []).append(record)
-        case records.HitsOmitted(hits=hits):
-            counts, key = state.builds[hits.unit.build_set].omitted_counts, record.report_kind or ""
-            counts[key] = counts.get(key, 0) + hits.hit_count
         case records.UnitIssued(counts_only_own_work=False):
             _add_counted_work(state, stream, record.task.campaign, record.elapsed_s)
             campaign = state.campaigns[record.task.campaign]

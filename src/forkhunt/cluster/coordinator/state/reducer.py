@@ -171,6 +171,8 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
         case records.RegressionAdded(scenario=scenario):
             _extend_feed(state, record.build_set, position, KnownCause("", regression=scenario))
+        case records.HitsOmitted():
+            regression_set.add_omission(state, record)
         case records.DuplicateKept():
             rechecks.keep_reproductions(state, record.finding, record.build_set, [record.reproduction])
         case records.HitsKept():

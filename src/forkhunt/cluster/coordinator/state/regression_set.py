@@ -11,9 +11,9 @@ from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.segments import RegressionSet, Segment
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
-from forkhunt.cluster.records import HitsKept
+from forkhunt.cluster.records import HitsKept, HitsOmitted
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import UNCLASSIFIED, BatchKind
+from forkhunt.cluster.tasks import UNCLASSIFIED, BatchKind, hash_hit_class
 from forkhunt.model.finding import ReportKind
 
 
@@ -59,6 +59,12 @@ def add_hits(state: CoordinatorState, stream: int, record: HitsKept) -> None:
     for hit_class in record.hit_classes:
         for counts in (regression_set.class_counts.setdefault(record.finding, {}), builds.class_counts):
             counts[hit_class] = counts.get(hit_class, 0) + 1
+
+
+def add_omission(state: CoordinatorState, record: HitsOmitted) -> None:
+    """Count the hits of `record`, for which other build sets need a waiver."""
+    counts, key = state.builds[record.hits.unit.build_set].omitted_counts, record.report_kind or ""
+    counts[key] = counts.get(key, 0) + record.hits.hit_count
 
 
 def is_required(state: CoordinatorState, segment: Segment) -> bool:
@@ -117,13 +123,26 @@ def get_unclassified_class(builds: BuildState, *, is_derived: bool = False) -> s
     return compute_id("class", builds.id, is_derived)
 
 
+def count_free_slots(builds: BuildState, report_kind: ReportKind | None = None) -> int:
+    """Return how many more hits `builds` keeps before the bounds apply to those that are not tied."""
+    return tuning.MAX_KEPT_HITS - builds.kept_counts.get(report_kind or "hits", 0)
+
+
+def get_tied_class(signature: str) -> str:
+    """Return the class of the hits that an experiment has tied to the cause `signature`."""
+    return hash_hit_class(signature, signature)
+
+
 def list_full_classes(state: CoordinatorState, builds: BuildState) -> tuple[str, ...]:
     """Return the `ResultLimits.full_classes` of `builds`. A stale list only makes workers send more hits."""
-    version = sum(builds.kept_counts.values()), len(builds.hits)
+    version = sum(builds.kept_counts.values()), len(builds.hits), len(builds.causes)
     cached_version, classes = state.hints.full_classes.get(builds.id, (None, ()))
     if cached_version != version:
         quotas = (HitQuota(state, builds, finding) for finding in builds.hits)
         has_room = HitQuota(state, builds, "").has_room(get_unclassified_class(builds))
         classes = (*chain(*(quota.list_full_classes() for quota in quotas)), *[UNCLASSIFIED] * (not has_room))
+        if count_free_slots(builds) > 0:
+            tied_classes = {get_tied_class(cause.signature) for cause in builds.causes.values()}
+            classes = tuple(filter(tied_classes.__contains__, classes))
         state.hints.full_classes[builds.id] = version, classes
     return classes

@@ -100,7 +100,7 @@ def find_shared_waiver(state: CoordinatorState, subject: str) -> Decision | None
 
 
 def find_omission(state: CoordinatorState, origin: BuildState) -> Omission | None:
-    """Return the hits of `origin` that an earlier release did not store, if any can forbid `clean`."""
+    """Return the hits of `origin` that exceeded `MAX_KEPT_HITS`, if any can forbid `clean`."""
     if not origin.omitted_counts:
         return None
     blocking_kinds = state.campaign_index.get_blocking_kinds(origin.build_set.protocol)

@@ -213,7 +213,7 @@ class BuildState(Struct):
     # What it has added to the regression set: scenarios by report kind or batch kind, and hits by class.
     kept_counts: dict[str, int] = {}
     class_counts: dict[str, int] = {}
-    # By `HitsOmitted.report_kind`, or "": the hits that an earlier release did not store.
+    # By `HitsOmitted.report_kind`, or "": the hits of those records.
     omitted_counts: dict[str, int] = {}
     # By segment id: the scenarios of the regression set that it has run. They are `rerun_scenario_count`.
     rerun_cursor: dict[str, IntervalSet] = {}
