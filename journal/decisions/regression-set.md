@@ -3,6 +3,7 @@
 Date: 2027-01-10
 
 It supersedes the regeneration of [hit-storage.md](hit-storage.md), and the series and chunks of [gate-evidence.md](gate-evidence.md).
+[dropped-untested-hits.md](../bugs/dropped-untested-hits.md) has since restored the guarantee for all hits that no experiment ties to a cause.
 
 ## Problem
 

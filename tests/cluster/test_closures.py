@@ -122,6 +122,20 @@ def test_fix_with_evidence_needs_no_decision_later_and_clears_no_earlier_release
         releases.make_decision("close", item, later)
 
 
+@pytest.mark.parametrize("status", ["fixed", "closed"])
+def test_fix_that_was_accepted_on_retired_builds_holds_until_the_bug_returns(releases, status):
+    buggy, item = releases.save_item()
+    fixed = releases.run_release(lacks_evidence=status == "closed")
+    if status == "closed":
+        releases.make_decision("close", item, fixed)
+    for campaign in (buggy, fixed):
+        releases.cluster.admin.retire_campaign(campaign)
+    later = releases.run_release(**NO_EVIDENCE)
+    assert (releases.get_verdict(later).verdict, releases.get_status(later, item)) == ("clean", status)
+    reverted = releases.run_release(**releases.bug, **NO_EVIDENCE)
+    assert get_codes(releases.get_verdict(reverted)) == {releases.kind}
+
+
 def test_closure_clears_no_earlier_release(releases):
     _, item = releases.save_item()
     moved, fixed = releases.run_release(**NO_EVIDENCE), releases.run_release(**NO_EVIDENCE)
