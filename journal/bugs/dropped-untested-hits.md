@@ -12,6 +12,8 @@ The bounds of 1,024 hits for a class and 4,096 for a finding applied to every hi
 - every hit of a daemon, whose class is its symptom, its broken rule, or a range of distances;
 - untested stalls, untested occurrences of a trap, and divergences of experiments. These shared **one** class for each set of builds, so 1,024 traps displaced a later divergence.
 
+A campaign of 10 s on `benchmarks/patches/frequent.patch` filled that class with the experiments of its analyses, and dropped 25 scenarios. The correct builds then read `clean`.
+
 Three tests of the old guarantee had been removed or relaxed, and two variants of the history check.
 
 ## How often such a hit has a second bug
@@ -40,7 +42,7 @@ No daemon was measured.
 Only tied hits and minimized forms are still dropped without a reason in the verdict.
 
 A set of builds writes one `HitsOmitted`, with its first omission. A record for each unit would change the subject with every result, so that no waiver held while the campaign ran.
-Only units omit such hits, as at 7df98ba. Otherwise one recheck on blocked builds could end the `clean` of every release.
+Only a unit writes it, and other tasks keep all such hits until then. Otherwise one recheck on blocked builds could end the `clean` of every release.
 
 ## Cost
 

@@ -179,6 +179,22 @@ def test_one_waiver_of_omitted_hits_covers_all_builds_and_the_rest_of_their_camp
     assert (verdict.verdict, verdict.waiver_count, verdict.dropped_hit_count) == ("clean", 1, 300)
 
 
+@pytest.mark.parametrize(("unit_hit_count", "is_kept"), [(100, True), (101, False)])
+def test_analysis_keeps_all_its_hits_until_a_unit_has_omitted_one(small_bounds, unit_hit_count, is_kept):
+    def run_task_with_hits(assignment):
+        outcome, seconds = Releases.run_task(releases, assignment)
+        if isinstance(task := assignment.task, tasks.AnalyzeTask) and task.is_sample:
+            observations = Observations(hit_scenarios=tuple(b"derived-%d" % index for index in range(200)))
+            outcome = msgspec.structs.replace(outcome, observations=observations)
+        return outcome, seconds
+
+    releases = Releases()
+    releases.run_task = run_task_with_hits
+    releases.search_release(0, create_outcome(a=unit_hit_count))
+    verdict = releases.verify_release(1)
+    assert (releases.count_classes()["derived"] == 200, verdict.verdict == "clean") == (is_kept, is_kept)
+
+
 def test_each_release_keeps_some_hits_of_a_full_class_until_twice_its_limit(small_bounds, monkeypatch):
     monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 0)
     releases = Releases()

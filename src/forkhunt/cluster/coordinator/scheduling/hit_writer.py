@@ -62,9 +62,8 @@ class HitWriter:
     def record_omissions(self) -> int:
         """Append the first omission of these builds. Return the number of the other unkept hits."""
         for report_kind, count in self._unkept_counts.items():
-            is_first = (report_kind or "") not in self._builds.omitted_counts
             # A worker does not say which of its omitted hits were tied, so any of them can be ambiguous.
-            is_due = count and is_first and not self._has_free_slot(report_kind)
+            is_due = count and not (self._has_omission(report_kind) or self._has_free_slot(report_kind))
             if is_due and isinstance(self._task, ExploreTask):
                 self._log.append_record(HitsOmitted(OmittedHits(self._task, {}, count), report_kind))
                 self._unkept_counts[report_kind] = 0
@@ -94,18 +93,20 @@ class HitWriter:
             self._quotas[signature] = regression_set.HitQuota(self._state, self._builds, finding)
         return self._quotas[signature]
 
+    def _has_omission(self, report_kind: ReportKind | None) -> bool:
+        return (report_kind or "") in self._builds.omitted_counts
+
     def _has_free_slot(self, report_kind: ReportKind | None) -> bool:
         return regression_set.count_free_slots(self._builds, report_kind) > self._kept_counts[report_kind]
 
     def _has_room(self, signature: str, hit_class: str, report_kind: ReportKind | None = None) -> bool:
         if self._get_quota(signature).has_room(hit_class):
             return True
-        # The hits of the other tasks do not grow with the duration of a campaign.
-        can_keep = self._has_free_slot(report_kind) or not isinstance(self._task, ExploreTask)
-        return can_keep and hit_class not in (
-            regression_set.get_tied_class(signature),
-            hash_hit_class(signature, FORM_CLASS),
-        )
+        if hit_class in (regression_set.get_tied_class(signature), hash_hit_class(signature, FORM_CLASS)):
+            return False
+        # Only a unit writes the first omission. Otherwise a recheck could end the `clean` of every release.
+        can_omit = isinstance(self._task, ExploreTask) or self._has_omission(report_kind)
+        return self._has_free_slot(report_kind) or not can_omit
 
     def _keep_scenarios(
         self,
