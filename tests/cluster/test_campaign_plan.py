@@ -223,7 +223,7 @@ def test_full_disk_is_logged_and_its_task_is_retried_without_quarantine(cluster,
 
     async def fail_on_worker(store, digest, chunks):
         nonlocal failure_count
-        if "worker-0" in store._directory.parts and failure_count < 5:
+        if "worker-0" in store.directory.parts and failure_count < 5:
             failure_count += 1
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         await write_blob(store, digest, chunks)

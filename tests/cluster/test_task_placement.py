@@ -25,7 +25,7 @@ def test_machine_with_a_full_disk_does_not_keep_a_finding_from_being_saved(clust
     write_blob = BlobStore.write_blob
 
     async def fail_on_one_worker(store, digest, chunks):
-        if "worker-1" in store._directory.parts:
+        if "worker-1" in store.directory.parts:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         await write_blob(store, digest, chunks)
 

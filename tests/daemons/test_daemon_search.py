@@ -16,7 +16,7 @@ from forkhunt.model.scenario import Crash, Match, Partition, Scenario
 from forkhunt.model.scenario_validation import validate_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.observers.daemon_states import count_states
-from forkhunt.protocols.bft.monitor.conditions import UNUSED_LOCK
+from forkhunt.protocols.bft.monitor.conditions import EARLIER_PREVOTE, UNUSED_LOCK
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.simulator import Simulator, create_simulator
@@ -107,11 +107,16 @@ def test_planned_rounds_fork_a_cometbft_that_forgets_its_lock(build_clients):
     )
     plans = (plan_rounds(Random(seed), simulator.protocol, header) for seed in range(60))
     plans = (plan for plan in plans if not any(isinstance(rule, Crash) for rule in plan.rules))
-    fork = next(scenario for scenario in plans if simulator.run(scenario).divergences)
-    validate_scenario(fork, simulator.protocol)
-    assert simulator.run(fork).violations[0].context == (UNUSED_LOCK,)
-    result = simulator.run(structs.replace(fork, clients=("0.38.11",) * 4))
-    assert (result.divergences, result.violations) == ((), ())
+    for fork in (scenario for scenario in plans if simulator.run(scenario).divergences):
+        validate_scenario(fork, simulator.protocol)
+        result = simulator.run(structs.replace(fork, clients=("0.38.11",) * 4))
+        assert (result.divergences, result.violations) == ((), ())
+        context = simulator.run(fork).violations[0].context
+        if context == (UNUSED_LOCK,):
+            return
+        # The block that the node prevotes after it has lost its lock can be one of an earlier round.
+        assert context == (EARLIER_PREVOTE,)
+    pytest.fail("no fork followed an unused lock")
 
 
 def test_a_quorum_change_forks_an_etcd_that_skips_a_sync(build_clients):

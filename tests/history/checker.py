@@ -83,7 +83,10 @@ def check_history(events: Sequence[Event], clock_error_s: float = 0.0) -> list[V
         *checker.check_clean_against_reruns(),
         *checker.check_clean_against_plans(),
         *checker.check_scenario_counts(),
-        *(Violation("node_crash", event.node) for event in select_events(events, Crash)),
+        *(
+            Violation("node_crash", f"{event.node} exited with {event.exit_code}")
+            for event in select_events(events, Crash)
+        ),
     ]
 
 

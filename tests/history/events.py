@@ -191,9 +191,10 @@ class Inspection(Event):
 
 
 class Crash(Event):
-    """A node exited without an injected fault."""
+    """A node exited without an injected fault. A negative `exit_code` is a signal."""
 
     node: str
+    exit_code: int | None = None
 
 
 class Replay(Event):

@@ -76,8 +76,8 @@ class FaultInjector:
     def _restart_crashed_nodes(self) -> bool:
         """Record and restart each node that has exited by itself. Return whether all servers are ready."""
         for name, node in self._cluster.nodes.items():
-            if node.has_exited():
-                self._recorder.record_event(Crash(name))
+            if (exit_code := node.get_exit_code()) is not None:
+                self._recorder.record_event(Crash(name, exit_code))
                 self._cluster.start_nodes([name])
         return is_healthy(self._cluster.config)
 

@@ -130,11 +130,13 @@ class Node:
             )
 
     def wait_until_started(self) -> None:
-        wait_until(lambda: self.get_process_id() or self.has_exited(), f"{self.name} has started")
+        wait_until(
+            lambda: self.get_process_id() or self.get_exit_code() is not None, f"{self.name} has started"
+        )
 
-    def has_exited(self) -> bool:
-        """Return whether the process that this object started has exited without `kill_process`."""
-        return self._process is not None and self._process.poll() is not None
+    def get_exit_code(self) -> int | None:
+        """Return the exit code of this object's process, if it has exited without `kill_process`."""
+        return self._process.poll() if self._process else None
 
     def send_kill(self) -> None:
         self._send_signal(signal.SIGKILL)

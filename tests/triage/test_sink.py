@@ -171,12 +171,14 @@ def test_every_task_of_the_engine_publishes_each_of_its_runs(diverging, load_pat
         "audit": [work.AuditSample(encoded, "another digest", b"")],
     }
     methods = {name for name, value in vars(work.Engine).items() if callable(value) and name[0] != "_"}
-    assert methods == {*arguments, "take_observations"}
+    assert methods == {*arguments, "take_observations", "prepare_builds"}
 
     listeners, close_run = [], Run.close
     monkeypatch.setattr(
         Run, "close", lambda run: listeners.append(publication._listener.get()) or close_run(run)
     )
+    engine.prepare_builds()
+    assert not listeners
     for name, values in arguments.items():
         listeners.clear()
         engine.take_observations()

@@ -77,7 +77,7 @@ def run_debug(
     """Let gdb attach to one native node, forward and in reverse. It ends when gdb leaves."""
     from forkhunt.debugger.cursor import Cursor
     from forkhunt.debugger.packets import PacketStream
-    from forkhunt.debugger.session import Session
+    from forkhunt.debugger.session import DebugSession
     from forkhunt.explain.node_history import record_history
     from forkhunt.files.native.archive import unpack_build
     from forkhunt.runtimes.native.runtime import NativeRuntime
@@ -124,5 +124,5 @@ def run_debug(
         files, cursor = unpack_build(split_build(runtime.build)[0], step.client), Cursor(runtime, history)
         with listener.accept()[0] as connection:
             cursor.run_script(
-                Session(cursor, PacketStream(connection), files).serve_commands(step.event_count)
+                DebugSession(cursor, PacketStream(connection), files).serve_commands(step.event_count)
             )

@@ -11,8 +11,6 @@ from collections.abc import Collection, Generator
 from contextlib import suppress
 from typing import Final, NamedTuple, TypeVar
 
-from iced_x86 import Decoder
-
 from forkhunt.explain.node_history import NodeHistory
 from forkhunt.runtimes.native import stub
 from forkhunt.runtimes.native.breakpoints import INT3, is_at_breakpoint
@@ -191,6 +189,8 @@ class Cursor:
 
     def _step_instruction(self) -> bool:
         """Return False if the instruction traps."""
+        from iced_x86 import Decoder
+
         sandbox = self.sandbox
         instruction = Decoder(64, sandbox.read_code(), ip=self.get_address()).decode()
         if not is_traceable(instruction):

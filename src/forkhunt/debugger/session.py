@@ -29,7 +29,7 @@ _FAULT_NUMBERS: Final[dict[int, int]] = {
 _REFUSAL: Final = b"E01"
 
 
-class Session:
+class DebugSession:
     """`files` are those of the node's build, by path."""
 
     def __init__(self, cursor: Cursor, stream: PacketStream, files: Mapping[str, bytes]) -> None:
