@@ -2,12 +2,12 @@
 
 import pytest
 from described_programs import LOG_PATTERN
-from msgspec import structs
 from program_builds import PROGRAMS, build_program
 
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
+from forkhunt.model.scenario import Observe
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.runtimes.native import process
 from forkhunt.runtimes.native.linux.clocks import Clocks
@@ -32,7 +32,7 @@ def run_case(tmp_path):
     script = 'go build -C "$SOURCE" -trimpath -buildvcs=false -ldflags="-s -w" -o "$OUTPUT" .'
     path = build_program(PROGRAMS / "go_runtime", script, "go")
 
-    def run(mode: str, settings: str = "", seed_count: int = 1) -> list[list[str]]:
+    def run(mode: str, settings: str = "", seed_count: int = 1, rules=()) -> list[list[str]]:
         campaign_path = tmp_path / "campaign.toml"
         campaign_path.write_text(
             CAMPAIGN.format(path=path, mode=mode, pattern=LOG_PATTERN, settings=settings)
@@ -41,7 +41,7 @@ def run_case(tmp_path):
         logs: list[list[str]] = []
         for seed in range(seed_count):
             logs.append([])
-            scenario = structs.replace(create_scenario(simulator.protocol, ("a",), heights=2), seed=seed)
+            scenario = create_scenario(simulator.protocol, ("a",), heights=2, rules=rules, seed=seed)
             result = simulator.run(
                 scenario, on_step=lambda step: logs[-1].extend(step.log.decode().splitlines())
             )
@@ -79,6 +79,12 @@ def test_invalid_filter_is_refused(run_case, function, dropped, message):
 def test_filter_applies_only_to_the_calls_from_its_package(run_case, package, dropped_count):
     settings = FILTER.format("main.(*logger).Debug", f'["gossip"], caller_package = "{package}"')
     assert len(run_case("log")[0]) - len(run_case("log", settings)[0]) == dropped_count
+
+
+def test_hook_at_the_entry_of_the_filtered_function_keeps_the_filter(run_case):
+    settings = FILTER.format("main.(*logger).Debug", '["gossip"]')
+    rules = (Observe(nodes=(0,), subject="functions"),)
+    assert run_case("late_log", settings, rules=rules) == run_case("late_log", settings)
 
 
 def test_largest_filter_fits(run_case):

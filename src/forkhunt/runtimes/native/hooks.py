@@ -56,7 +56,7 @@ class Hooks:
                     self._restore_instruction(address)
 
     def _restore_instruction(self, address: int) -> None:
-        self.sandbox.write_unchecked(self.base + address, self.table.read_code(address, address + 1))
+        self.sandbox.write_unchecked(self.base + address, bytes([self._image.read_mapped_byte(address)]))
 
     def get_address(self) -> int:
         """Return the address of the hook whose handler is running."""

@@ -62,6 +62,8 @@ class ExecutableImage:
         # Shared by the `SpinDetector` of each process.
         self.spin_addresses: set[int] = set()
         self.breakpoints: Breakpoints | None = None
+        # By offset in the executable's file: the bytes that the log filter has written.
+        self._patched_bytes: dict[int, int] = {}
         # A debugger's callback for each process that has loaded the executable.
         self.on_start: Callable[[Sandbox, ThreadScheduler], None] | None = None
         # Whether a daemon has had executable memory that is not from a file of the build.
@@ -110,6 +112,13 @@ class ExecutableImage:
             end = offset + len(data)
             self._private_memory[offset:end] = self._private_memory[offset:end]
             self._writable_memory[offset:end] = data
+        self._patched_bytes.update(enumerate(code.jump, code.offset))
+
+    def read_mapped_byte(self, address: int) -> int:
+        """Return the code that processes run at `address` of the executable, without any breakpoint."""
+        offset = self.get_program(EXECUTABLE_PATH)[1].find_code_offset(address, address + 1)
+        assert offset is not None
+        return self._patched_bytes.get(offset, self.files[EXECUTABLE_PATH].content[offset])
 
     def create_breakpoints(self, addresses: Sequence[int], offsets: Sequence[int]) -> Breakpoints:
         """`offsets` locate the `addresses` in the executable's file."""

@@ -53,6 +53,9 @@ func main() {
 	switch os.Args[1] {
 	case "log":
 		logMessages()
+	case "late_log":
+		time.Sleep(50 * time.Millisecond)
+		logMessages()
 	case "read":
 		measureWait(func() { syscall.Read(ends[0], make([]byte, 1)) }, writePipe)
 	case "epoll":
