@@ -170,6 +170,14 @@ def test_tied_hits_are_bounded_and_need_no_waiver():
     assert (verdict.verdict, verdict.dropped_hit_count) == ("clean", 5000 - tuning.MAX_HITS_PER_CLASS)
 
 
+@pytest.mark.xfail(strict=True, reason="tied hits beyond the bound of their class are not rerun")
+def test_tied_hit_beyond_the_bound_of_its_class_blocks_the_next_release():
+    releases = Releases()
+    releases.search_release(0, create_outcome(bug=tuning.MAX_HITS_PER_CLASS), create_outcome("last", bug=1))
+    releases.hits[b"bug-last0"] = "rare"
+    assert releases.verify_release(1).verdict == "blocked"
+
+
 def test_one_waiver_of_omitted_hits_covers_all_builds_and_the_rest_of_their_campaign(small_bounds):
     releases = Releases()
     releases.search_release(0, *(create_outcome(f"{unit}.", a=80) for unit in range(5)))
