@@ -30,7 +30,8 @@ The figures are for the 86 true fixes of WebAssembly builds in `python -m benchm
 | The same, only if inverting that result in the old build removes the item, and the nodes get past it | 2 more closures: no variant of a memo of 201 bytes had one beyond the corrected limit. |
 | **The same, with every second run an unrelated scenario (chosen)** | The fix of the memo's limit passed again, which gives 83 of 86, as before. Only that bug was rerun. |
 
-Comparisons are paired by a diff within each source function, first with their constants and then without. The check that detected a failure is no trigger while
+Comparisons are paired by a diff within each source function, first with their constants and then without. What those diffs leave is diffed once more within each file,
+since [a renamed function passed](../checks/tester-fixes-triggers.md). The check that detected a failure is no trigger while
 its constants stay, since a true fix keeps its assertions.
 
 Native builds have only block coverage, and a compiler removes the branch from a small condition there too. So their evidence was demoted instead:

@@ -261,6 +261,17 @@ def test_fix_of_a_constant_bug_counts_only_with_the_events_of_the_old_run(load_d
     assert result.codes == codes
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no event shows the state that the bug needs")
+def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(load_daemons):
+    bug = "PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
+    old, new = (
+        load_daemons("chain_bugs", "PLAIN_VALUES", f"{bug} {item}")
+        for item in ("RELEASE=2 CONSTANT_BUG", "RELEASE=3 HIDDEN_ID_SHIFT=7")
+    )
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    assert not verify_first_hit(old, new, [scenario]).is_fixed
+
+
 def test_dropping_the_faulty_release_for_one_of_the_old_campaign_is_a_fix(load_daemons):
     old = load_daemons("results_server", "", "RELEASE=2 WRONG_RESULTS=1")
     kept = old.simulator.builds["old"]
@@ -303,7 +314,9 @@ def verify_rare_bug(load_daemons, macros):
 
 
 def test_variant_with_an_error_holds_the_fix(load_daemons):
-    assert "step_error" in verify_rare_bug(load_daemons, "FORKS_FOR_OTHER_IDS").codes
+    result = verify_rare_bug(load_daemons, "FORKS_FOR_OTHER_IDS")
+    assert "step_error" in result.codes
+    result.assert_needs_one_closure(*result.codes)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the runs of a release with the fix")

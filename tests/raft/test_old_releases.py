@@ -73,7 +73,7 @@ def test_fix_has_evidence_although_the_next_release_writes_at_other_heights(load
     form = old.run_scenarios([encode_scenario(scenario)], ()).candidates[0]
     # This reason follows only evidence. The release has rewritten `Raft::new`, whose conditions look alike.
     result = verify_finding(old, new, Cause("", "", ("rust",), is_fork=True), form)
-    assert result.codes == ["untested_trigger"]
+    result.assert_needs_one_closure("untested_trigger")
 
 
 @pytest.mark.parametrize(("release", "is_diverging"), [("raft-0.4.0", True), ("raft-0.4.2", False)])

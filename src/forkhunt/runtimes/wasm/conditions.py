@@ -1,7 +1,7 @@
 """The conditions in the source of a WebAssembly build, and which of them another release still has."""
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Sequence
 from difflib import SequenceMatcher
 from functools import lru_cache
 from operator import attrgetter
@@ -75,13 +75,22 @@ def invert_outcome(build: Build, outcome: Outcome, comparison_switches: NDArray[
     comparison_switches[np.ix_(sites, relations)] = 1
 
 
-def _group_by_function(build: Build) -> dict[tuple[str | None, str], list[Condition]]:
+def _get_file_name(location: Location) -> str | None:
+    # Each release can have another source directory.
+    return location.file and location.file.rpartition("/")[2]
+
+
+def _get_function_key(location: Location) -> tuple[str | None, str]:
+    return _get_file_name(location), location.function
+
+
+def _group_conditions(
+    build: Build, get_scope: Callable[[Location], Hashable], excluded: Container[Condition]
+) -> dict[Hashable, list[Condition]]:
     groups = defaultdict(list)
     for condition in sorted(dict.fromkeys(_list_conditions(build)), key=lambda item: item.location.line or 0):
-        location = condition.location
-        if not location.is_library:
-            # Each release can have another source directory.
-            groups[location.file and location.file.rpartition("/")[2], location.function].append(condition)
+        if not condition.location.is_library and condition not in excluded:
+            groups[get_scope(condition.location)].append(condition)
     return groups
 
 
@@ -99,13 +108,13 @@ def _align_conditions(
 
 def map_outcomes(build: Build, outcomes: Iterable[Outcome], successor: Build) -> dict[Outcome, Outcome]:
     """Return the counterpart of each of `outcomes` of `build` that `successor` has, with any constants."""
-    new_groups = _group_by_function(successor)
     keys = attrgetter("operator", "constants"), lambda item: (item.operator, len(item.constants))
-    conditions = {
-        old: new
-        for function, group in _group_by_function(build).items()
-        for old, new in _align_conditions(group, new_groups.get(function, ()), keys)
-    }
+    conditions: dict[Condition, Condition] = {}
+    # A condition that has left its function can be elsewhere in its file, as after a renaming.
+    for get_scope in _get_function_key, _get_file_name:
+        new_groups = _group_conditions(successor, get_scope, set(conditions.values()))
+        for scope, group in _group_conditions(build, get_scope, conditions).items():
+            conditions.update(_align_conditions(group, new_groups.get(scope, ()), keys))
     return {
         item: Outcome(conditions[item.condition], item.is_true)
         for item in outcomes

@@ -1,0 +1,116 @@
+"""A release that refactors the code of a bug, and keeps it for other inputs, is no fix."""
+
+import difflib
+import json
+
+import pytest
+from test_causes import find_candidates
+from test_fix_evidence import C_CAUSE
+from test_moved_bugs import create_transfer_scenario
+
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.cli.main import run_command
+from forkhunt.files.bundle import Bundle, write_bundle
+
+SOURCES = "c/core/transaction.c", "c/core/transaction.h"
+OLD_AMOUNT, NEW_AMOUNT = 9173, 123_457
+CREDIT = "account->balance += amount;"
+FUNCTION_COMMENT = "/* Moves `amount`"
+RENAME = {"move_funds": "credit_account"}
+
+pytestmark = pytest.mark.slow
+
+
+def format_difference(amount):
+    """Return a C expression that is 0 only for `amount`, which none of its constants shows."""
+    digest = (amount * 0x9E3779B97F4A7C15 % (1 << 64) >> 17) ^ amount
+    return f"(((amount * 0x9E3779B97F4A7C15ull) >> 17) ^ amount ^ {digest}ull)"
+
+
+def add_credit(expression):
+    return {CREDIT: f"account->balance += amount + ({expression});"}
+
+
+def add_comparison(amount):
+    return add_credit(f"{format_difference(amount)} == 0")
+
+
+def add_function(amount, next_text=FUNCTION_COMMENT):
+    function = (
+        f"static inline bool has_bonus(uint64_t amount) {{ return {format_difference(amount)} == 0; }}\n"
+    )
+    return add_credit("has_bonus(amount)") | {next_text: function + next_text}
+
+
+def add_arithmetic(amount):
+    return add_credit(f"(({format_difference(amount)} >> 1) - 1) >> 63")
+
+
+@pytest.fixture
+def replay_release(build_clients, load_engine, tmp_path, capsys):
+    def build_release(replacements, runtime):
+        patch = ""
+        for name in SOURCES:
+            edited = source = (CLIENTS_DIRECTORY / name).read_text()
+            for old_text, new_text in replacements.items():
+                edited = edited.replace(old_text, new_text)
+            lines = (text.splitlines(keepends=True) for text in (source, edited))
+            patch += "".join(difflib.unified_diff(*lines, f"a/clients/{name}", f"b/clients/{name}"))
+        (path := tmp_path / "release.patch").write_text(patch)
+        return load_engine(build_clients(patches=[path] if patch else [], runtime=runtime))
+
+    def run_replay(old_replacements, new_replacements, runtime="wasm", *, is_kept=True):
+        old, new = (build_release(item, runtime) for item in (old_replacements, new_replacements))
+        if bool(new.simulator.run(create_transfer_scenario(NEW_AMOUNT)).divergences) != is_kept:
+            pytest.fail(f"expected that only a kept bug diverges for the amount {NEW_AMOUNT}")
+        form = find_candidates(old, create_transfer_scenario(OLD_AMOUNT))[0]
+        bundle = Bundle(
+            protocol="nerova",
+            protocol_version=old.simulator.protocol.version,
+            builds=old.simulator.builds,
+            original=form,
+            minimized=form,
+            cause=C_CAUSE,
+        )
+        write_bundle(path := tmp_path / "finding.bundle", bundle)
+        options = ["--build", f"c={new.simulator.builds['c'].path}", "--expect", "fixed", "--jobs", "1"]
+        capsys.readouterr()
+        exit_code = run_command(["replay", str(path), *options, "--json"])
+        output = json.loads(capsys.readouterr().out)
+        return exit_code, [reason["code"] for reason in output["reasons"]]
+
+    return run_replay
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (add_comparison(OLD_AMOUNT), add_comparison(NEW_AMOUNT) | RENAME),
+        (add_comparison(OLD_AMOUNT), add_function(NEW_AMOUNT)),
+        (add_function(OLD_AMOUNT), add_comparison(NEW_AMOUNT)),
+    ],
+    ids=["renamed", "extracted", "inlined"],
+)
+def test_trigger_in_another_function_is_no_fix(replay_release, old, new):
+    assert replay_release(old, new) == (125, ["untested_trigger"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="comparisons are paired within one file")
+def test_trigger_in_another_file_is_no_fix(replay_release):
+    assert replay_release(add_comparison(OLD_AMOUNT), add_function(NEW_AMOUNT, "#endif"))[0] != 0
+
+
+def test_fix_in_a_renamed_function_is_fixed(replay_release):
+    assert replay_release(add_comparison(OLD_AMOUNT), RENAME, is_kept=False) == (0, [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="on every input tried, it acts as a true fix does"
+)
+@pytest.mark.parametrize(
+    ("add_bug", "runtime"),
+    [(add_arithmetic, "wasm"), (add_comparison, "native")],
+    ids=["arithmetic", "native"],
+)
+def test_other_amount_without_a_probed_comparison_is_no_fix(replay_release, add_bug, runtime):
+    assert replay_release(add_bug(OLD_AMOUNT), add_bug(NEW_AMOUNT), runtime)[0] != 0
