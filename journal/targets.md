@@ -27,7 +27,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | 99.7, 94.4, 98.5 and 95.7%, nearly all of it search, so **hour 8 misses**. The workers were simulated, and the servers shared 4 contended cores. | Just before 646cc24e | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
 | The gate's p99 is under 100 ms in those hours | **Not shown.** A standby had 217, 526, 426 and 614 ms, and the scheduler 318, 1,197, 499 and 1,219 ms. There were refusals only while the fleet connected. | The same | The same |
 | Costs do not grow with age | A result takes 1.2 to 1.4 ms, a pass 2.4 to 3.0 ms and a verdict 0.33 to 0.36 ms, in all four hours ([details](decisions/costs-against-age.md)) | af023b26 | `python benchmarks/fleet_costs.py` |
-| The next release spends at most 5% of its CPU on earlier items | 891 core-seconds after hour 72, which is 0.15% of that campaign. The search around earlier items takes 4.6%, and took 35%. | Just before 646cc24e | `python benchmarks/cluster_fleet.py --hours 72 --steps next-release --seconds 20 --no-peers` |
+| The next release spends at most 5% of its CPU on earlier items | 3,509 core-seconds of reruns and one waiver after hour 72, on 8 x 64 simulated executors. It was 891 without a waiver before [untested hits were kept](bugs/dropped-untested-hits.md). The search around earlier items takes 4.6%, and took 35%. | 386eb123 | `python benchmarks/cluster_fleet.py --hours 72 --recent-units 30 --units-per-hour 1 --steps steady next-release --agents 8 --executors 64 --seconds 2 --findings 2 --no-peers` |
 | After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint; 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
 | A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
 | The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
@@ -67,7 +67,8 @@ Each row is the median and range of three alternating runs on one core, against 
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | An exported test fails on the faulty build, and passes on the correct one | For 10 of 10 seeded bugs | See [the decision](decisions/from-an-image-to-a-debugger.md) | `forkhunt regression-test export`, then `run` |
-| A bisection of 30 commits | 3.1 s, with builds that are only copied. It was not timed on a daemon. | The same | `forkhunt bisect` |
+| From a bundle to the commit among 30, in at most 5 minutes | raftkv: 60 s with compiling, and 28 s with a warm Go cache, on 4 cores ([the check](checks/tester-workflow.md)) | d5a97a72, 9df5e51a | `forkhunt bisect` |
+| Progress within 5 s | **Missed:** `debug` is silent for up to 11 s, and `run` for 30 s outside a terminal | 9df5e51a | The same check |
 
 ## Ethereum
 
