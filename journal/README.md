@@ -90,11 +90,15 @@ Entries describe the project as it was on their date.
 
 | Date | Entry |
 |---|---|
+| 2027-01-10 | [A check of the regression set, retirement and pull-request checks](checks/gate.md) |
+| 2027-01-10 | [Check of images, bisection, the debugger, regression tests and daemon operations](checks/tester-workflow.md) |
 | 2027-01-10 | [Check of scheduling, restores and read tokens](checks/cluster.md) |
-| 2027-01-10 | [Check of waivers, closures and hidden details](checks/gate.md) |
 | 2027-01-10 | [Independent check of blame, shared halts and lost writes](checks/tester-blame.md) |
+| 2027-01-10 | [Independent check of edits, suspensions, traced causes and the step cache](checks/tester-daemons.md) |
+| 2027-01-10 | [Independent check of the cluster under faults](checks/tester-promises.md) |
 | 2027-01-10 | [Independent check of the native runtime's fixes](checks/tester-native.md) |
 | 2027-01-10 | [Independent check of the test of a fix](checks/tester-fixes.md) |
+| 2027-01-10 | [Independent check of untested triggers](checks/tester-fixes-triggers.md) |
 
 ## Bugs
 
@@ -328,6 +332,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The fix of a bug behind a slow step was never accepted](bugs/fix-behind-a-slow-step.md) |
 | 2027-01-10 | [The fleet benchmark crashed, and hid the cost of age](bugs/fleet-benchmark-hid-the-age.md) |
 | 2027-01-10 | [The marker hid lost writes, and missing keys invented them](bugs/marker-hid-lost-writes.md) |
+| 2027-01-10 | [The regression set dropped hits that no experiment had explained](bugs/dropped-untested-hits.md) |
 | 2027-01-10 | [The search around earlier items took 23% of a campaign](bugs/share-of-earlier-items.md) |
 | 2027-01-10 | [The simulator's gaps were reported as failures of clients](bugs/simulator-gaps.md) |
 | 2027-01-10 | [The subjects of waivers hashed English messages](bugs/waiver-subjects-hashed-text.md) |

@@ -7,8 +7,8 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| No kept bug is `fixed`, in 200 pairs of releases | 0 of 87 kept bugs, in 205 pairs: 191 WebAssembly, 6 raftkv and 8 through a cluster. The run was stopped before its 255 pairs. The result is tuned: earlier runs passed partial fixes (5 of 12, then 1 of 110), and so did [a tester](checks/tester-fixes.md), and the rules were changed for those. | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
-| 95% of true fixes of WebAssembly builds need no closure | 72 of 74 (97%). Through a cluster, 2 of 2. | The same | The same |
+| No kept bug is `fixed`, in 200 pairs of releases | 0 of 87 kept bugs, in 205 pairs: 191 WebAssembly, 6 raftkv and 8 through a cluster. The run was stopped before its 255 pairs. The result is tuned: earlier runs passed partial fixes (5 of 12, then 1 of 110), and so did [a tester](checks/tester-fixes.md), and the rules were changed for those. [A second tester](checks/tester-fixes-triggers.md) found **four kinds that still pass**. | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
+| 95% of true fixes of WebAssembly builds need no closure | 72 of 74 (97%). Through a cluster, 2 of 2. This precedes the rule for moved comparisons, which can lower it. | The same | The same |
 | The daemons' share | raftkv: 0 of 3, and 3 of 8 under the earlier rules. The real fixes of etcd 3.5.6, etcd 3.5.14 and NATS 2.10.29 were all inconclusive. | The same; ff4cf203 | The same; `replay --builds` |
 | No second decision | 0 of 39 | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
 | A daemon goes from `blocked` to `clean` with one closure | Yes, for etcd 3.5.5 to 3.5.6 and for raftkv. A submitted scenario showed each bug, and each campaign had 4 generated scenarios. | 660ec011 | `campaign start`, `campaign submit`, `gate`, `findings close` |
@@ -24,17 +24,17 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | Where the time goes, at full size | [The table](decisions/where-the-time-goes.md), on 500 real machines: 4.1 and 2.07 times the limit | a0901964 | `benchmarks/fleet_timeline.py record` |
-| 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | 99.7, 94.4, 98.5 and 95.7%, nearly all of it search, so **hour 8 misses**. The workers were simulated, and the servers shared 4 contended cores. | Just before 646cc24e | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
-| The gate's p99 is under 100 ms in those hours | **Not shown.** A standby had 217, 526, 426 and 614 ms, and the scheduler 318, 1,197, 499 and 1,219 ms. There were refusals only while the fleet connected. | The same | The same |
+| 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | Met with simulated workers: 98.8, 100, 100 and 100%, nearly all of it search. All processes shared 11 cores, on which the scheduler did not wait. On 4 contended cores, hour 8 had 94.4%. | 67583c18 | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
+| The gate's p99 is under 100 ms in those hours | **Partly met.** A standby, which clients ask first, had 2,079, 23, 36 and 25 ms, and the scheduler 314, 52, 74 and 132 ms, with no refusal. Tests ran on the other cores. The delay in hour 1 has not been traced. | The same | The same |
 | Costs do not grow with age | A result takes 1.2 to 1.4 ms, a pass 2.4 to 3.0 ms and a verdict 0.33 to 0.36 ms, in all four hours ([details](decisions/costs-against-age.md)) | af023b26 | `python benchmarks/fleet_costs.py` |
 | The next release spends at most 5% of its CPU on earlier items | 3,509 core-seconds of reruns and one waiver after hour 72, on 8 x 64 simulated executors. It was 891 without a waiver before [untested hits were kept](bugs/dropped-untested-hits.md). The search around earlier items takes 4.6%, and took 35%. | 386eb123 | `python benchmarks/cluster_fleet.py --hours 72 --recent-units 30 --units-per-hour 1 --steps steady next-release --agents 8 --executors 64 --seconds 2 --findings 2 --no-peers` |
-| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint; 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
+| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint, before untested hits were kept, which adds a computed 10 MB for each candidate; 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
 | A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
 | The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
 | 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return | 2e4a17e0 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
 | A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 400 x 64 simulated executors: the budget and 17 s, on 11.1%. **Not run** at 1,000 or after 27 releases. With real builds on three cores, a base with a frequent bug took 110 s for a budget of 20 s, which **misses**. | 2e4a17e0, b3cedd38 | `python benchmarks/elastic_fleet.py --agents 400 --hours 72 --releases 1 --checks 182500 --check-count 40 --burst 30` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
-| The long history check exits with 0 | Exit code 0: no violation in 146,163 requests and 200 faults, and a worst failover of 0.79 s. Two earlier runs (b1666fd0, 858a3f3c) exited with 1, for unfinished cycles and once a failover of 99 s, without a violation. [checks/cluster.md](checks/cluster.md) has every run. | 361107f5 | CONTRIBUTING.md, "The history check" |
+| The long history check exits with 0 | Exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 67583c18 | CONTRIBUTING.md, "The history check" |
 
 ## Real bugs
 
