@@ -28,7 +28,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | The gate's p99 is under 100 ms in those hours | **Partly met.** A standby, which clients ask first, had 2,079, 23, 36 and 25 ms, and the scheduler 314, 52, 74 and 132 ms, with no refusal. Tests ran on the other cores. The delay in hour 1 has not been traced. | The same | The same |
 | Costs do not grow with age | A result takes 1.2 to 1.4 ms, a pass 2.4 to 3.0 ms and a verdict 0.33 to 0.36 ms, in all four hours ([details](decisions/costs-against-age.md)) | af023b26 | `python benchmarks/fleet_costs.py` |
 | The next release spends at most 5% of its CPU on earlier items | 3,509 core-seconds of reruns and one waiver after hour 72, on 8 x 64 simulated executors. It was 891 without a waiver before [untested hits were kept](bugs/dropped-untested-hits.md). The search around earlier items takes 4.6%, and took 35%. | 386eb123 | `python benchmarks/cluster_fleet.py --hours 72 --recent-units 30 --units-per-hour 1 --steps steady next-release --agents 8 --executors 64 --seconds 2 --findings 2 --no-peers` |
-| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint, before untested hits were kept, which adds a computed 10 MB for each candidate; 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
+| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint, before untested hits were kept, which adds a computed 10 MB for each candidate (a repeat at 67583c18 had not written its store after 13 minutes); 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
 | A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
 | The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
 | 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return | 2e4a17e0 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
