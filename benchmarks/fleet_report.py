@@ -20,8 +20,8 @@ from pathlib import Path
 import msgspec
 from fleet_engine import CALLS_NAME, Call
 from fleet_figures import compute_overlap_s, format_coverage_delay, format_latencies
-from history.checker import check_history, select_events
-from history.events import Event, Request, UnitFinished, load_history
+from history.checker import check_history
+from history.events import Event, Request, UnitFinished, load_history, select_events
 
 from benchmarks.score.builds import Variant
 from benchmarks.score.scoring import list_diverging_forms

@@ -6,7 +6,7 @@ A request is ordered after another only if it started after the other ended.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from forkhunt.cluster.check_api import is_check_id
 from history.events import (
@@ -21,15 +21,15 @@ from history.events import (
     Isolation,
     KnownScenarios,
     ListedCampaign,
-    Recheck,
     Replay,
     Request,
     Rerun,
     UnitFinished,
     UnitStarted,
+    get_earliest_times,
+    select_events,
 )
-
-T = TypeVar("T")
+from history.fix_evidence import FixEvidence
 
 REPLAY_COUNT = 100
 # The limit of each list in a verdict (docs/http-api.md).
@@ -39,18 +39,6 @@ MAX_LIST_LENGTH = 100
 class Violation(NamedTuple):
     kind: str
     message: str
-
-
-def select_events(events: Iterable[Event], event_type: type[T]) -> list[T]:
-    return [event for event in events if isinstance(event, event_type)]
-
-
-def get_earliest_times(pairs: Iterable[tuple[T, float]]) -> dict[T, float]:
-    """Return the lowest time of each key. A missing key has the time infinity."""
-    times: dict[T, float] = defaultdict(lambda: math.inf)
-    for key, time in pairs:
-        times[key] = min(times[key], time)
-    return times
 
 
 def is_isolated(request: Request, isolation: Isolation, margin_s: float = 0.0) -> bool:
@@ -271,25 +259,15 @@ class _Checker:
         submitted_at = get_earliest_times(
             (reply.builds, reply.end) for reply in self._select_replies("submit")
         )
-        rechecked_at = get_earliest_times(
-            ((event.builds, event.signature, event.is_conclusive), event.time)
-            for event in select_events(self._events, Recheck)
-        )
-        signatures = {item.id: item.signature for reply in self._lists for item in reply.findings}
-        # A closure can take effect as soon as it is sent, and accepts the rechecks of later builds too.
-        closed_at = get_earliest_times(
-            (request.subject, request.start) for request in self._requests if request.operation == "close"
-        )
+        evidence = FixEvidence(self._events, self._margin_s)
         for reply in self._clean_replies:
             if submitted_at[reply.builds] < reply.start:
                 yield report_violation("stale_clean", reply, "a diverging scenario was acknowledged before")
-            for finding, signature in signatures.items():
-                accepted_at = min(
-                    rechecked_at[reply.builds, signature, True] - self._margin_s,
-                    max(rechecked_at[reply.builds, signature, False] - self._margin_s, closed_at[finding]),
-                )
-                if self._shown_at[finding] < reply.start and reply.end < accepted_at:
+            for finding in (key for key in evidence.signatures if self._shown_at[key] < reply.start):
+                if not evidence.is_rechecked(finding, reply):
                     yield report_violation("stale_clean", reply, f"{finding} had not been rechecked")
+                elif not (evidence.has_proof(finding, reply) or evidence.has_closure(finding, reply)):
+                    yield report_violation("stale_clean", reply, f"{finding} had no evidence and no closure")
 
     def check_clean_against_units(self) -> Iterator[Violation]:
         """`clean` is impossible from the start of a unit until all that it found is resolved."""

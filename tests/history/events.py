@@ -2,13 +2,17 @@
 
 import gzip
 import hashlib
+import math
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
+
+T = TypeVar("T")
 
 # The route of a client that knows all coordinators. Any other route is the name of one coordinator.
 FAILOVER = "failover"
@@ -144,7 +148,10 @@ class Rerun(Event):
 
 
 class Recheck(Event):
-    """An executor finished a recheck in which the finding did not reproduce."""
+    """An executor finished a recheck in which the finding did not reproduce.
+
+    It `is_conclusive` only by its own evidence, without keys that the coordinator had declared accepted.
+    """
 
     builds: str
     signature: str
@@ -254,6 +261,18 @@ class Recorder:
 
     def close(self) -> None:
         self._file.close()
+
+
+def select_events(events: Iterable[Event], event_type: type[T]) -> list[T]:
+    return [event for event in events if isinstance(event, event_type)]
+
+
+def get_earliest_times(pairs: Iterable[tuple[T, float]]) -> dict[T, float]:
+    """Return the lowest time of each key. A missing key has the time infinity."""
+    times: dict[T, float] = defaultdict(lambda: math.inf)
+    for key, event_time in pairs:
+        times[key] = min(times[key], event_time)
+    return times
 
 
 def load_history(*directories: Path) -> list[Event]:

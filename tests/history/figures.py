@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from history.checker import is_isolated, select_events
+from history.checker import is_isolated
 from history.events import (
     COORDINATORS,
     FAILOVER,
@@ -24,6 +24,7 @@ from history.events import (
     Rerun,
     UnfinishedCycle,
     UnitFinished,
+    select_events,
 )
 
 MIN_FAULT_COUNT = 200

@@ -46,7 +46,9 @@ class RecordingEngine:
     def verify(self, request: VerifyRequest, old_builds) -> VerifyResult:
         result = self._engine.verify(request, old_builds)
         if (cause := request.target.cause) and result.fix.status in ("fixed", "inconclusive"):
-            is_conclusive = result.fix.status == "fixed"
+            is_conclusive = result.fix.status == "fixed" and set(result.fix.keys).isdisjoint(
+                request.accepted_keys
+            )
             self._recorder.record_event(Recheck(self._builds, cause.signature, get_time(), is_conclusive))
         return result
 

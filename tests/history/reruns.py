@@ -7,8 +7,7 @@ from itertools import product
 
 from cluster import fake_engine
 
-from history.checker import select_events
-from history.events import Event, KnownScenarios, Recorder, Request, Rerun
+from history.events import Event, KnownScenarios, Recorder, Request, Rerun, select_events
 from history.releases import Release, Releases
 
 

@@ -6,18 +6,31 @@ from collections.abc import Iterator, Sequence
 from history.checker import (
     MAX_LIST_LENGTH,
     Violation,
-    get_earliest_times,
     is_isolated,
     report_violation,
+)
+from history.events import (
+    RETENTION_WRITES,
+    Audit,
+    CorrectBuilds,
+    Event,
+    Isolation,
+    Request,
+    UnfinishedCycle,
+    get_earliest_times,
     select_events,
 )
-from history.events import RETENTION_WRITES, Audit, CorrectBuilds, Event, Isolation, Request, UnfinishedCycle
+from history.fix_evidence import FixEvidence
 
 
 def check_retention(events: Sequence[Event]) -> list[Violation]:
     """Return the violations that `check_history` does not look for."""
     requests = select_events(events, Request)
-    return [*_check_retirements(requests), *_check_closures(requests), *_check_checks(events, requests)]
+    return [
+        *_check_retirements(requests),
+        *_check_closures(events, requests),
+        *_check_checks(events, requests),
+    ]
 
 
 def count_retention_events(events: Sequence[Event]) -> dict[str, Counter[str]]:
@@ -72,15 +85,20 @@ def _check_retirements(requests: Sequence[Request]) -> Iterator[Violation]:
                     yield report_violation("retired_clean", reply, f"retired at {retirement.end:.3f}")
 
 
-def _check_closures(requests: Sequence[Request]) -> Iterator[Violation]:
-    """A `clean` verdict shows the acknowledged closures of its builds."""
+def _check_closures(events: Sequence[Event], requests: Sequence[Request]) -> Iterator[Violation]:
+    """A `clean` verdict shows the acknowledged closures of its builds, unless evidence has replaced them."""
+    evidence = FixEvidence(events)
     closures = defaultdict(list)
     for request in requests:
         if (request.operation, request.outcome) == ("close", "ok"):
             closures[request.builds].append(request)
     for reply in requests:
         if reply.verdict == "clean" and len(reply.closures) < MAX_LIST_LENGTH:
-            expected = {item.content for item in closures[reply.builds] if item.end < reply.start}
+            expected = {
+                item.content
+                for item in closures[reply.builds]
+                if item.end < reply.start and not evidence.has_proof(item.subject, reply)
+            }
             if missing := expected.difference(reply.closures):
                 yield report_violation("lost_write", reply, f"the verdict lacks the closures {missing}")
 

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from forkhunt.cluster.admin.client import ClusterClient
-from history.checker import check_history, select_events
-from history.events import Audit, Event, UnfinishedCycle, load_history
+from history.checker import check_history
+from history.events import Audit, Event, UnfinishedCycle, load_history, select_events
 from history.figures import compute_figures, find_coverage_gaps
 from history.load import CYCLES, LoadOptions
 from history.local_cluster import LocalCluster

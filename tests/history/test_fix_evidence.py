@@ -1,0 +1,59 @@
+"""Hand-built histories of a finding whose recheck on the builds "b" is inconclusive."""
+
+import pytest
+
+from history.events import Event, Recheck
+from history.retention_checker import check_retention
+from history.test_checker import FINDING, create_audit, create_gate, create_list, create_request, get_kinds
+
+# The order of the first campaigns. The start of "beside" overlaps that of "b".
+START_TIMES = {"before": 0, "buggy": 2, "between": 4, "b": 6, "beside": 6.5, "after": 8}
+HISTORY = [
+    *(create_request("start", time, builds=builds) for builds, time in START_TIMES.items()),
+    create_gate(10, "blocked", builds="buggy", blocking_findings=("f",)),
+    create_list(10, FINDING),
+    create_gate(20, "clean"),
+    *create_audit(),
+]
+INCONCLUSIVE = Recheck("b", "signature", 12, is_conclusive=False)
+
+
+def create_proof(builds: str, time: float) -> Event:
+    return Recheck(builds, "signature", time)
+
+
+def create_closure(builds: str, time: float, **fields) -> Event:
+    return create_request("close", time, builds=builds, subject="f", content="closure", **fields)
+
+
+@pytest.mark.parametrize("create_source", [create_proof, create_closure])
+@pytest.mark.parametrize("builds", START_TIMES)
+def test_only_a_release_between_the_bug_and_the_builds_is_inherited(create_source, builds):
+    expected = set() if builds in ("between", "b", "beside") else {"stale_clean"}
+    assert get_kinds([*HISTORY, INCONCLUSIVE, create_source(builds, 15)]) == expected
+
+
+@pytest.mark.parametrize("create_source", [create_proof, create_closure])
+def test_inherited_fix_needs_a_recheck_and_must_precede_the_reply(create_source):
+    assert get_kinds([*HISTORY, create_source("between", 15)]) == {"stale_clean"}
+    assert get_kinds([*HISTORY, INCONCLUSIVE, create_source("between", 22)]) == {"stale_clean"}
+
+
+def test_rejected_closure_and_inconclusive_recheck_are_not_inherited():
+    rejected = create_closure("between", 15, outcome="rejected")
+    inconclusive = Recheck("between", "signature", 15, is_conclusive=False)
+    assert get_kinds([*HISTORY, INCONCLUSIVE, rejected, inconclusive]) == {"stale_clean"}
+
+
+@pytest.mark.parametrize(
+    ("events", "expected"),
+    [
+        ([], ["lost_write"]),
+        ([create_proof("before", 15)], ["lost_write"]),
+        ([create_proof("between", 22)], ["lost_write"]),
+        ([create_proof("between", 15)], []),
+    ],
+)
+def test_verdict_shows_a_closure_until_evidence_replaces_it(events, expected):
+    violations = check_retention([*HISTORY, INCONCLUSIVE, create_closure("b", 13), *events])
+    assert [violation.kind for violation in violations] == expected
