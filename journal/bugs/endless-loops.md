@@ -27,6 +27,17 @@ The build is blocked by then, so the lower limit cannot blame a correct one. It 
 No test tells catching up from an endless loop, so the description has to, with `limits.catches_up`. Without it, the search still tries one
 minute, which gives a report if the loop has another cause. If that run passes, the error stands.
 
+With `limits.catches_up`, that hid every loop that needs over a minute. But the key says that the work is proportional to the jump, which can be tested.
+
+| Option | Outcome |
+|---|---|
+| Extrapolate from the work at one minute | Not built. A client that works once for each epoch does none in a minute, and would be blamed. |
+| Raise the limit for the original skew | Not built. An hour of true catching up can need any multiple of it. |
+| **Bisect to a skew that passes and one up to twice as large that does not, and give that ten times the limit (chosen)** | Proportional work needs at most twice the limit. The test's loop from 600 s on is an error, with a scenario below 1,200 s. |
+
+The bisection is geometric, so a skew of a day takes four runs. An executor keeps the result for those builds, and later tests only that skew.
+A loop beyond the largest skew with which the daemon can catch up remains hidden.
+
 ## The scenario of an error
 
 A failure message has at most 2,000 characters, which a scenario with requests exceeds. The executor therefore writes the scenario to its cache,

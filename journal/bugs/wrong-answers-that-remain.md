@@ -24,8 +24,9 @@ None of these options was built or measured. Each was rejected for the counterex
 | | Reopen if a function that the accepted release changed has the culprit's code again | A release changes many functions, so any unrelated revert would need a second decision. |
 | A shared Raft halt after a membership command | Repeat it with crashes that keep the disk | Raft lets a node keep its commit index only in memory, so a correct library can still undo an applied change. |
 | | Block if all changes lie below the lowest applied entry | A node that has applied its own removal correctly stays behind for ever. |
-| A vote less than a second before its quorum | A smaller bound | The bound is how late a correct daemon may log. [The search](votes-before-their-quorum.md) finds the bug when a fault delays the quorum for longer. |
 | A lost write, if no node accepts the marker | Read without a marker once all nodes have one height | After a restart of all nodes, a correct cluster without a leader has not applied its last committed entries, and reads the same. |
 
 The tests are `test_branch_that_hides_a_closed_bug_does_not_inherit_the_closure`, `test_shared_halt_of_raft_after_a_change_blocks_with_a_crash_or_unequal_heights`,
-`test_precommit_within_a_second_before_its_quorum_is_reported` and `test_lost_write_is_reported_if_the_cluster_accepts_no_more_writes`.
+and `test_lost_write_is_reported_if_the_cluster_accepts_no_more_writes`.
+
+A vote less than a second before its quorum has since been [fixed by an experiment](votes-before-their-quorum.md).

@@ -42,4 +42,4 @@ discards such a survey.
 - A campaign on etcd, hashicorp/raft or ZooKeeper, and a waiver that 7df98ba wrote for a key with a hash.
 - A nondeterministic daemon with the cache. A repeated step that differs disables the cache without a report, so only audits show it.
 - A counted spin loop in Go or on the JVM, and the non-blocking stall of the CometBFT campaigns.
-- A Go crash that dumps over 64 KiB loses its first lines, so one cause got two keys. That is not fixed.
+- A Go crash that dumps over 64 KiB loses its first lines, so one cause got two keys. The console now keeps the panic line and its excerpt when it shortens the log of a step.

@@ -32,7 +32,11 @@ has such loops.
 | An error that blames no client | The first version. The search's own choice kept a correct daemon from being `clean`. |
 | Drop the suspensions at that error | It would also drop a true endless loop that the race causes. |
 | Resume the thread, and go on with the run | The count depends on the host, so the run would not replay. |
-| **Resume the thread only to see whether the loop ends** | Chosen. If it ends, the search drops the suspensions. If not, it is a `busy loop`, which replays. |
+| **Resume the thread only to see whether the loop ends** | Chosen. If it ends, the run is repeated. If not, it is a `busy loop`, which replays. |
+
+At first only the search repeated the run, without any suspension. The error then still forbade `clean` in the test of a stall, in a rerun and in the
+test of a fix. `Simulator.run` now repeats it for every caller. Dropping all suspensions there would let a stored race pass because of an unrelated
+lock, so only the awaited ones change, and they last until just before the loop, or half as long. The result has no portable digest, and the search stores the shortened scenario.
 
 ## What failed
 

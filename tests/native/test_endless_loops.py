@@ -4,7 +4,7 @@ import json
 import re
 
 import pytest
-from described_programs import DescribedRun
+from described_programs import LOG_PATTERN, DescribedRun
 from msgspec import structs
 from program_builds import PROGRAMS
 
@@ -19,7 +19,7 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, RerunRequest, SearchOptions
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import ClockSkewError, StepError
-from forkhunt.runtimes.native import sandbox
+from forkhunt.runtimes.native import process, sandbox
 from forkhunt.triage.detection import stall_attribution
 
 CRASH = Crash(at=Match(time_ms=400), nodes=(1,), down_ms=100)
@@ -148,3 +148,15 @@ def test_later_releases_in_a_cluster_rerun_the_scenario_of_an_error(tmp_path, ca
     # Only a stored scenario can give this reason.
     assert "rejected" in run_release(2, 1)[1]
     assert run_release(3, 20, is_fixed=True) == (0, {})
+
+
+@pytest.mark.slow
+def test_loop_that_needs_a_large_skew_is_no_work_of_catching_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 5)
+    monkeypatch.setattr(process, "STEP_CALL_LIMIT", 5000)
+    keys = f"{LOG_PATTERN}\nlimits.catches_up = true"
+    run = DescribedRun(tmp_path, "call skew", daemon=keys, source=PROGRAMS / "endless.c")
+    with pytest.raises(ClockSkewError, match="not the work of catching up") as raised:
+        create_unit(run).run_scenario(add_rules(run, SKEW))
+    # The loop needs over 600 seconds.
+    assert 600_000 < raised.value.scenario.rules[0].offset_ms <= 1_200_000

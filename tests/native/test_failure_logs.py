@@ -68,3 +68,22 @@ def test_fix_test_recognizes_a_stored_report_with_a_hash_in_its_key():
     problems = ProblemFilter(builder, Mock(report=report), (), (), ("a",))
     scenario = Scenario(version=1, protocol="daemon", clients=("a",), stakes=(1,))
     assert [reason.code for reason in problems.list_problems(scenario)] == ["same_cause"]
+
+
+@pytest.mark.parametrize("write_size", [7, 4096, 1 << 20])
+@pytest.mark.parametrize("goroutine_count", [700, 1500, 6000])
+def test_size_of_a_go_crash_dump_does_not_change_the_failure(goroutine_count, write_size):
+    def describe_crash(count):
+        console = Console(Mock(log_patterns=LogPatterns()), Mock())
+        stack = (
+            b"goroutine 7 [select]:\nruntime.gopark()\n\truntime/panic.go:770 +0x132\n" + b"\tf.go:1\n" * 4
+        )
+        dump = (
+            b"INFO started\n" * count + b"fatal error: concurrent map writes\n\nmain.go:12\n" + stack * count
+        )
+        for offset in range(0, len(dump), write_size):
+            console.append_log(dump[offset : offset + write_size])
+        return console.describe_failure("exited with status 2")
+
+    assert describe_crash(goroutine_count) == describe_crash(10)
+    assert describe_crash(10).startswith("exited with status 2: fatal error: concurrent map writes\n")

@@ -13,9 +13,10 @@ from forkhunt.fuzzer.thread_stage import ThreadStage
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Observe, Suspend, add_rules
 from forkhunt.model.scenario_codec import encode_scenario, format_scenario
+from forkhunt.model.work import RerunRequest
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
-from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.suspension_sites import find_sites
+from forkhunt.triage.detection.stalls import list_stalling_alone
 from forkhunt.triage.minimize.goals import Goal
 from forkhunt.triage.minimize.minimizer import Minimizer
 
@@ -106,16 +107,37 @@ def suspend_lock_holder(tmp_path, variable):
     return cluster, add_rules(cluster.scenario, [rule])
 
 
-def test_counted_spin_on_a_suspended_thread_is_an_error_and_no_busy_loop(tmp_path):
+@pytest.mark.slow
+def test_counted_spin_ends_only_the_suspension_that_it_waits_for(tmp_path):
     cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
-    with pytest.raises(StepError, match="while a thread was suspended"):
-        cluster.simulator.run(scenario)
+    other = Suspend(nodes=(1,), function="add_amount", duration_ms=50)
+    result = cluster.simulator.run(add_rules(scenario, [other]))
+    assert (result.ending, result.failures, result.depends_on_host) == ("finished", (), True)
+    assert result.shortened_scenario.rules[0] != scenario.rules[0]
+    assert result.shortened_scenario.rules[1] == other
 
 
-def test_search_drops_a_suspension_for_which_a_counted_spin_waits(tmp_path):
+@pytest.mark.slow
+def test_search_stores_no_suspension_for_which_a_counted_spin_waits(tmp_path):
     cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
     trial = cluster.create_unit(1).run_scenario(scenario)
-    assert (trial.scenario.rules, trial.result.ending, trial.result.failures) == ((), "finished", ())
+    assert (trial.result.ending, trial.result.failures) == ("finished", ())
+    assert trial.scenario != scenario
+    assert cluster.simulator.run(trial.scenario).shortened_scenario is None
+
+
+@pytest.mark.slow
+def test_rerun_accepts_a_suspension_for_which_a_counted_spin_waits(tmp_path):
+    cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
+    request = RerunRequest((encode_scenario(scenario),), cluster.simulator.digests)
+    statistics = LocalEngine(cluster.simulator).rerun(request).statistics
+    assert (statistics.rejected_scenario_count, statistics.scenario_count > 0) == (0, True)
+
+
+@pytest.mark.slow
+def test_experiment_on_a_stall_accepts_a_suspension_for_which_a_counted_spin_waits(tmp_path):
+    cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
+    assert list_stalling_alone(cluster.simulator, scenario, ["a"]) == []
 
 
 @pytest.mark.slow

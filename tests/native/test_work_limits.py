@@ -14,6 +14,7 @@ from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import Crash, Match, Pause, Skew
 from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.runtimes.native import process
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.simulator import create_simulator
 
@@ -75,7 +76,8 @@ def test_a_fault_whose_trigger_never_comes_is_counted(tmp_path):
     assert (statistics.unfired_counts, statistics.unfired_scenario_count) == ({"crash": 1}, 1)
 
 
-def test_the_search_reduces_a_skew_with_which_a_daemon_cannot_catch_up(tmp_path):
+def test_the_search_reduces_a_skew_with_which_a_daemon_cannot_catch_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(process, "STEP_CALL_LIMIT", 20_000)
     run = run_daemon(tmp_path, "catch_up", "limits.catches_up = true")
     unit = create_unit(run)
     skew = Skew(at=Match(time_ms=1200), nodes=(0,), offset_ms=3_600_000)

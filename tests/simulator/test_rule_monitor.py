@@ -295,12 +295,6 @@ def test_pause_can_delay_the_line_of_a_vote():
     assert list_violations(*steps, protocol="bft-daemon") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a correct run with a late log")
-def test_precommit_within_a_second_before_its_quorum_is_reported():
-    steps = SEGMENT, *EARLY_PRECOMMIT, *[IDLE_STEP] * 25, *log_prevotes(0, A, 2, 3)
-    assert list_violations(*steps, protocol="bft-daemon") == ["precommit_quorum"]
-
-
 @pytest.mark.parametrize(("idle_count", "expected"), [(1, []), (60, ["precommit_quorum"])])
 def test_vote_of_the_last_second_can_be_missing_from_the_log(idle_count, expected):
     steps = *NIL_ROUND, SEGMENT, *LATE_PRECOMMIT, *[(2, b"")] * idle_count

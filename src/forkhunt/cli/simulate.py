@@ -58,6 +58,8 @@ def run_simulate(
     with ExitStack() as stack:
         result = simulator.run(scenario, on_step=tracer.create_callback(stack, protocol, scenario))
     lines = format_result(result, scenario, protocol)
+    if result.shortened_scenario:
+        lines.append("A loop without calls waited for a suspended thread, so that suspension ended early.")
     outcome = convert_result(result) | {"bundle": None}
     try:
         try:

@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer.clock_skews import limit_skews, verify_catch_up
 from forkhunt.fuzzer.code_corpus import CodeCorpus
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
@@ -12,14 +13,14 @@ from forkhunt.fuzzer.run_costs import compute_run_limit, has_costly_startup
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.dictionary import DictionaryRandom
 from forkhunt.model.limits import MAX_TESTED_SKEW_MS
-from forkhunt.model.scenario import Rule, Scenario, Skew, Submit, Suspend
+from forkhunt.model.scenario import Rule, Scenario, Submit
 from forkhunt.model.upgrades import format_upgrade
 from forkhunt.model.work import AuditSample, ExploreRequest, FeedbackSources, SearchOptions
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.probing import has_no_reports
 from forkhunt.runtimes.descriptions import get_description
-from forkhunt.runtimes.interface import CatchUpError, ClockSkewError, SuspensionWaitError
+from forkhunt.runtimes.interface import CatchUpError, ClockSkewError
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 from forkhunt.simulator.result import RunResult
@@ -88,28 +89,17 @@ class SearchUnit:
         try:
             return self._run_within_limit(scenario, has_shadows, collects_features)
         except ClockSkewError as error:
-            trial = self._run_within_limit(self._reduce_skews(scenario), has_shadows, collects_features)
-            # Otherwise an endless loop that only a large skew causes would leave no trace.
-            if trial.result.failures or trial.result.divergences or isinstance(error, CatchUpError):
+            # So small a skew cannot excuse a busy loop.
+            reduced = limit_skews(scenario, MAX_TESTED_SKEW_MS)
+            self.counter.add_unfired_rules(set(scenario.rules) - set(reduced.rules))
+            trial = self._run_within_limit(reduced, has_shadows, collects_features)
+            if trial.result.failures or trial.result.divergences:
                 return trial
-            raise
-        except SuspensionWaitError:
-            # The daemon has continued after the wait, so only the harness's own choice is at fault.
-            self.counter.add_unfired_rules(rule for rule in scenario.rules if isinstance(rule, Suspend))
-            rules = tuple(rule for rule in scenario.rules if not isinstance(rule, Suspend))
-            reduced = structs.replace(scenario, rules=rules)
-            return self.run_scenario(reduced, has_shadows=has_shadows, collects_features=collects_features)
-
-    def _reduce_skews(self, scenario: Scenario) -> Scenario:
-        """Keep each clock so close that a daemon's work to catch up cannot excuse a busy loop."""
-        skews = [rule for rule in scenario.rules if isinstance(rule, Skew) and rule.offset_ms > 0]
-        limit_ms = MAX_TESTED_SKEW_MS // len(skews)
-        reduced = {
-            rule: structs.replace(rule, offset_ms=limit_ms) for rule in skews if rule.offset_ms > limit_ms
-        }
-        self.counter.add_unfired_rules(reduced)
-        rules = (reduced.get(rule, rule) if isinstance(rule, Skew) else rule for rule in scenario.rules)
-        return structs.replace(scenario, rules=tuple(rules))
+            # Otherwise an endless loop that only a large skew causes would leave no trace.
+            if not isinstance(error, CatchUpError):
+                raise
+            verify_catch_up(self.simulator, scenario)
+            return trial
 
     def _run_within_limit(self, scenario: Scenario, has_shadows: bool, collects_features: bool) -> Trial:
         budget = WorkBudget(compute_run_limit(self.simulator, self.request.options, scenario))
@@ -117,6 +107,9 @@ class SearchUnit:
         result = run_with_shadows(
             self.simulator, scenario, nodes, collects_features=collects_features, work_limit=budget.limit
         )
+        if result.shortened_scenario:
+            # Triage would repeat the wait, which takes seconds, in each of its runs.
+            return self._run_within_limit(result.shortened_scenario, has_shadows, collects_features)
         work_per_event = budget.spent / max(1, result.event_count)
         self.work_per_event = min(work_per_event, self.work_per_event or work_per_event)
         is_stopped = result.ending == "stopped"

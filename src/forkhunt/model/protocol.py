@@ -265,6 +265,10 @@ class SafetyRules:
         """
         return ()
 
+    def list_confirming_faults(self, scenario: Scenario, log: StepLog) -> Sequence[Rule]:
+        """Return alternative faults, with which a run of daemons can show a violation that `log` suggests."""
+        return ()
+
     def judge_blocks(self, log: StepLog, rejections: Sequence[Violation]) -> Sequence[Violation]:
         """Return the violations of block validity in a run of described daemons.
 

@@ -1,6 +1,7 @@
 """Keeps the native runtime's limit of CPU time, which depends on the host, from deciding a finding."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Final, TypeVar
 
 from forkhunt.runtimes.interface import HostLimitError
@@ -16,6 +17,17 @@ class CpuLimit:
 
     factor = 1
     timeout_count = 0
+    # Multiplies the limits of calls too, for the processes that start meanwhile.
+    step_factor = 1
+
+    @contextmanager
+    def raise_step_limits(self) -> Iterator[None]:
+        """Within the block, a step has `MARGIN_FACTOR` times its limits. No such run can be replayed."""
+        self.step_factor = MARGIN_FACTOR
+        try:
+            yield
+        finally:
+            self.step_factor = 1
 
     def run_with_margin(self, run: Callable[[], Result], accepts_timeout: Callable[[Result], bool]) -> Result:
         """Return the result of `run`. After a timeout that is not accepted, use a higher limit."""

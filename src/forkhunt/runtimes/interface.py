@@ -2,10 +2,11 @@
 
 import typing
 from collections.abc import Callable, Hashable, Mapping
+from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, Final
 
 from forkhunt.model.errors import InputError
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Scenario, Suspend
 from forkhunt.model.settings import ExecutionOptions
 
 if TYPE_CHECKING:
@@ -39,6 +40,9 @@ class CatchUpError(ClockSkewError):
 
 class SuspensionWaitError(HostLimitError):
     """A thread ran without a call until a suspended one resumed. The host has chosen that instant."""
+
+    # For how long each suspension had lasted when the loop started, by its rule without trigger and nodes.
+    elapsed_ms: Mapping[Suspend, int] = MappingProxyType({})
 
 
 class SnapshotError(Exception):

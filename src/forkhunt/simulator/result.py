@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 from forkhunt.model.behavior import Deviation
 from forkhunt.model.events import CodeStep, DaemonEvent
 from forkhunt.model.protocol import StalledState
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Rule, Scenario
 from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 
@@ -66,6 +66,10 @@ class RunResult(NamedTuple):
     is_truncated: bool = False
     # A limit of this host stopped a node. On another host, the run can continue differently from there.
     depends_on_host: bool = False
+    # What ran instead, with the same rule indexes, if a counted loop waited for a suspended thread.
+    shortened_scenario: Scenario | None = None
+    # Alternative faults, with which a run can show a violation that this one only suggests.
+    confirming_faults: tuple[Rule, ...] = ()
     # Only after a stall or lag: the highest round of an honest node's messages since the last finalization.
     last_round: int = 0
     # Only after a stall or lag: by how much that round rose in the final timeout, which has no fault.

@@ -12,7 +12,7 @@ from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
-from forkhunt.runtimes.interface import Runtime, StepError
+from forkhunt.runtimes.interface import Runtime, StepError, SuspensionWaitError
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.step_cache import CacheMismatchError, StepCache, get_step_cache, select_step_cache
 from forkhunt.runtimes.work_clock import (
@@ -34,6 +34,7 @@ from forkhunt.simulator.rejected_blocks import advance_until_rejection
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER, AdversaryCall, Run
 from forkhunt.simulator.summary import has_honest_fork, judge_run, summarize_run
+from forkhunt.simulator.suspension_waits import shorten_suspensions
 from forkhunt.simulator.trace import TraceStep, read_step
 
 # Rises whenever an existing scenario could run differently (docs/formats.md).
@@ -126,6 +127,7 @@ class Simulator:
         `on_step` streams the steps of `traced_node`, or by default of all nodes.
         The run stops early after the step that reaches `stop_event_count`, or with which its clients and
         faults have taken `work_limit` (runtimes/work_clock.py), besides the start-up of native nodes.
+        If a counted loop waits for a suspended thread, the result is that of its `shortened_scenario`.
         """
         memory = self._workspace.memory
 
@@ -147,9 +149,20 @@ class Simulator:
             return _observe_run(run, reason, observers)
 
         size = estimate_run_memory(self.runtimes, scenario, shadows)
-        # A trace needs the log of each step.
-        with admit_run(size, scenario, None if on_step else get_step_cache()) as cache:
-            return self._run_with_cache(run_scenario, scenario, work_limit, cache)
+        shortened = scenario
+        while True:
+            try:
+                # A trace needs the log of each step.
+                with admit_run(size, shortened, None if on_step else get_step_cache()) as cache:
+                    result = self._run_with_cache(run_scenario, shortened, work_limit, cache)
+                break
+            except SuspensionWaitError as error:
+                if on_step:  # The caller cannot take back the steps so far.
+                    raise
+                shortened = shorten_suspensions(shortened, error)
+        if shortened is scenario:
+            return result
+        return result._replace(shortened_scenario=shortened, depends_on_host=True)
 
     def _run_with_cache(
         self,

@@ -269,6 +269,8 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     # A fork loses the writes of one side, and its finding says more.
     lost_writes = find_lost_write(run) if run.protocol.has_connections and not judgement.divergences else []
     block_violations = run.protocol.judge_blocks(log, rejections) if run.protocol.has_connections else ()
+    violations = (*run.protocol.find_violations(run.scenario, log), *lost_writes, *block_violations)
+    is_undecided = run.protocol.has_connections and not violations
     return RunResult(
         ending=ending,
         divergences=judgement.divergences,
@@ -285,7 +287,10 @@ def summarize_run(run: Run, reason: int) -> RunResult:
         },
         step_digests=memory.step_digests[: memory["step_count"]].tobytes(),
         features=tuple(memory.new_features[: memory["feature_count"]].tolist()),
-        violations=(*run.protocol.find_violations(run.scenario, log), *lost_writes, *block_violations),
+        violations=violations,
+        confirming_faults=tuple(
+            run.protocol.list_confirming_faults(run.scenario, log) if is_undecided else ()
+        ),
         output_size=int(nodes["output_size"].sum()),
         over_budget_forks=judgement.over_budget_forks,
         is_truncated=is_truncated,

@@ -26,11 +26,17 @@ from forkhunt.model.protocol import (
 )
 from forkhunt.model.request_records import encode_request
 from forkhunt.model.requests import Request, get_request
-from forkhunt.model.scenario import Count, Match, Record, Scenario, Submit, add_rules
+from forkhunt.model.scenario import Count, Match, Record, Rule, Scenario, Submit, add_rules
 from forkhunt.model.violation import LOST_WRITE, REJECTED_BLOCK, StepLog, Violation
 from forkhunt.protocols.bft.liveness import can_stay_stalled
-from forkhunt.protocols.bft.monitor.monitor import ALL_RULES, MonitorOptions, check_logged_votes
+from forkhunt.protocols.bft.monitor.monitor import (
+    ALL_RULES,
+    MonitorOptions,
+    check_logged_votes,
+    find_early_output,
+)
 from forkhunt.protocols.bft.monitor.state import RULE_DESCRIPTIONS
+from forkhunt.protocols.daemon.early_votes import list_voter_delays
 from forkhunt.protocols.daemon.formatter import DaemonFormatter, format_text
 from forkhunt.protocols.daemon.leaders import find_second_leader
 from forkhunt.protocols.daemon.protobuf import ProtobufCodec
@@ -180,6 +186,12 @@ class DescribedProtocol(Protocol):
         votes = check_logged_votes(self, scenario, log, self.monitor_options, _TYPE_CODES, _format_vote_value)
         # A second vote names the faulty node, and a second leader is only its effect.
         return votes or find_second_leader(scenario, log)
+
+    def list_confirming_faults(self, scenario: Scenario, log: StepLog) -> Sequence[Rule]:
+        if not self.monitor_options.has_late_logs:
+            return ()
+        check = find_early_output(self, scenario, log, self.monitor_options, _TYPE_CODES)
+        return () if check is None else list_voter_delays(scenario, check)
 
     def describe_message(self, data: bytes) -> str:
         return _TYPE_NAMES.get(data[segment.TYPE_OFFSET] if segment.has_valid_checksum(data) else 0, "reset")

@@ -22,6 +22,7 @@ _LAST_LINE_COUNT: Final = 20
 _EXCERPT_LINE_LENGTH: Final = 300
 _NOT_PRINTABLE: Final = re.compile(rb"[^ -~]")
 _PANIC: Final = re.compile(r"panic|fatal error|Assertion")
+_FAILURE_HINT: Final = re.compile(_PANIC.pattern.encode())
 # Numbers other than those of a source position, which follow a colon.
 _VALUE: Final = re.compile(r"(?<![:\w])(0x[0-9a-f]+|\d+)")
 
@@ -30,8 +31,15 @@ def _decode_line(line: bytes | bytearray) -> str:
     return _NOT_PRINTABLE.sub(b"?", line.expandtabs(4)[:_EXCERPT_LINE_LENGTH]).decode()
 
 
+def _find_failure_lines(lines: list[str]) -> tuple[int, int]:
+    """Return the indexes of the first panic message and of the fatal line, or for each the line count."""
+    panic_index = next((index for index, line in enumerate(lines) if _PANIC.search(line)), len(lines))
+    fatal_indexes = (index for index, line in enumerate(lines) if FATAL_LINE.search(line))
+    return panic_index, max(fatal_indexes, default=panic_index)
+
+
 class Console:
-    """Keeps the last `_LOG_CAPACITY` bytes of the log."""
+    """Keeps the last `_LOG_CAPACITY` bytes of the log, and the lines of a failure in the current step."""
 
     def __init__(self, daemon: Daemon, outbox: Outbox) -> None:
         self._daemon = daemon
@@ -102,8 +110,24 @@ class Console:
     def append_log(self, data: bytes) -> None:
         """Add `data` to the log without matching it."""
         self._log += data
-        del self._log[:-_LOG_CAPACITY]
         self.step_log_size += len(data)
+        if self.step_log_size > 2 * _LOG_CAPACITY:
+            self._shorten_step_log()
+        del self._log[: -max(_LOG_CAPACITY, self.step_log_size)]
+
+    def _shorten_step_log(self) -> None:
+        """Keep the step's last bytes, and the lines of its failure: a dump of all threads can follow them."""
+        log = self.get_step_log()
+        tail_start = log.find(b"\n", -_LOG_CAPACITY) + 1 or -_LOG_CAPACITY
+        head, tail = log[:tail_start], log[tail_start:]
+        lines = []
+        if _FAILURE_HINT.search(head):
+            lines = log.splitlines()
+            panic_index, fatal_index = _find_failure_lines(list(map(_decode_line, lines)))
+            indexes = {panic_index, *range(fatal_index, fatal_index + _EXCERPT_LINE_COUNT)}
+            lines = [line for index, line in enumerate(lines[: len(head.splitlines())]) if index in indexes]
+        self._log[:] = b"".join(line[:_EXCERPT_LINE_LENGTH] + b"\n" for line in lines) + tail
+        self.step_log_size = len(self._log)
 
     def add_request_event(self, name: str, detail: str) -> None:
         """Log what the harness sent or got, as the event `name`."""
@@ -113,7 +137,7 @@ class Console:
 
     def take_log(self) -> bytes:
         """Return and clear the log."""
-        log = bytes(self._log)
+        log = bytes(self._log[-_LOG_CAPACITY:])
         self._log.clear()
         return log
 
@@ -124,9 +148,8 @@ class Console:
     def _split_step_log(self) -> tuple[list[str], str | None, int]:
         """Return the step's lines, any panic message, and the index of the fatal line or the line count."""
         lines = [_decode_line(line) for line in self.get_step_log().strip().splitlines()]
-        panic = next(filter(_PANIC.search, lines), None)
-        fatal_indexes = (index for index, line in enumerate(lines) if FATAL_LINE.search(line))
-        return lines, panic, max(fatal_indexes, default=lines.index(panic) if panic else len(lines))
+        panic_index, fatal_index = _find_failure_lines(lines)
+        return lines, lines[panic_index] if panic_index < len(lines) else None, fatal_index
 
     def get_fatal_text(self) -> str:
         """Return the step's log from the fatal line on, or without such a line, its end."""

@@ -13,6 +13,7 @@ from typing import Final, NamedTuple, NoReturn
 from forkhunt.files.native.archive import EXECUTABLE_PATH
 from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS, Limits
 from forkhunt.model.revision import CURRENT_REVISION, Revision
+from forkhunt.model.scenario import Suspend
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import SuspensionWaitError
 from forkhunt.runtimes.native.call_names import CALL_NAMES, CALL_NUMBERS
@@ -224,6 +225,9 @@ class Process:
         self._go_monitor = GoMonitor(sandbox, scheduler) if is_go and seed % _AWAKE_MONITOR_PERIOD else None
         self.call_hooks: dict[int, list[Callable[[], bool]]] = {}
         self.resumptions: list[Callable[[], None]] = []
+        # The rule of each resumption, and the start and duration of its suspension in nanoseconds.
+        self.suspensions: dict[Callable[[], None], tuple[Suspend, int, int]] = {}
+        self._awaited_ms: dict[Suspend, int] = {}
         self._release_count = 0
         if revision >= Revision.SPIN_LOOPS:
             sandbox.on_poll_timeout = self._spin_detector.request_probe
@@ -272,7 +276,7 @@ class Process:
         self._startup_end_ns = self._startup_end_ns or now_ns + STARTUP_MS * MILLISECOND_NS
         self.is_starting = now_ns < self._startup_end_ns
         step_seconds = self._limits.get_step_seconds(is_starting=self.is_starting)
-        self._sandbox.limit_factor = step_seconds / DEFAULT_STEP_SECONDS
+        self._sandbox.limit_factor = CPU_LIMIT.step_factor * step_seconds / DEFAULT_STEP_SECONDS
 
     @property
     def is_overdue(self) -> bool:
@@ -346,6 +350,10 @@ class Process:
         The count of its iterations depends on the host, so the process must not outlive this step.
         """
         scheduler = self.scheduler
+        for rule, start_ns, duration_ns in self.suspensions.values():
+            self._awaited_ms[rule] = (
+                rule.duration_ms * (scheduler.get_time() - start_ns) // max(1, duration_ns)
+            )
         self._resume_threads()
         self._release_count += 1
         CPU_LIMIT.timeout_count += 1
@@ -358,7 +366,9 @@ class Process:
         scheduler.deadlines[resume_thread] = end_ns = scheduler.get_time() + _RELEASE_NS
         self.resumptions.append(resume_thread)
         self.run(end_ns, self._sandbox.endless_factor)
-        raise SuspensionWaitError(f"{self._image.name} {_COUNTED_SPIN_MESSAGE}")
+        error = SuspensionWaitError(f"{self._image.name} {_COUNTED_SPIN_MESSAGE}")
+        error.elapsed_ms = self._awaited_ms
+        raise error
 
     def close_descriptors(self) -> None:
         """Close the files and connections, as the end of a process does."""

@@ -45,15 +45,17 @@ class _Resumption:
         self._process, self._thread = process, process.scheduler.current
         self._detail, self._add_event = detail, add_event
 
-    def schedule(self, duration_ns: int) -> None:
+    def schedule(self, rule: Suspend, duration_ns: int) -> None:
         scheduler = self._process.scheduler
         scheduler.deadlines[self._resume_thread] = scheduler.get_time() + duration_ns
         self._process.resumptions.append(self._resume_thread)
+        self._process.suspensions[self._resume_thread] = rule, scheduler.get_time(), duration_ns
         self._add_event(SUSPEND_EVENT, self._detail)
 
     def _resume_thread(self) -> None:
         del self._process.scheduler.deadlines[self._resume_thread]
         self._process.resumptions.remove(self._resume_thread)
+        del self._process.suspensions[self._resume_thread]
         self._add_event(RESUME_EVENT, self._detail)
         self._process.scheduler.runnable.append(self._thread)
 
@@ -90,7 +92,7 @@ class Suspension:
             self._disarm()
         self._suspended_ids.add(scheduler.current.id)
         _Resumption(process, f"{location}: thread {scheduler.current.id}", self._add_event).schedule(
-            self._duration_ns
+            rule, self._duration_ns
         )
         return True
 

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from forkhunt.model.behavior import Behavior, Deviation, ValueDifference
 from forkhunt.model.finding import Cause, KnownReport
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import MAX_RULES, Scenario, add_rules
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.symptoms import list_symptoms
 from forkhunt.runtimes.interface import Runtime
@@ -97,6 +97,7 @@ class ObservationSink:
         self._diverging_scenarios: dict[Scenario, bool] = {}
         self._claimed_symptoms: set[_Symptom] = set()
         self._has_diverging_run = False
+        self._suggestion_count = 0
         self._scripts: list[tuple[Scenario, set[KnownReport]]] = []
         self._postponed_stalls: list[tuple[Simulator, Scenario, RunResult]] = []
 
@@ -147,6 +148,8 @@ class ObservationSink:
         """
         self.add_observation(PublishedRun(simulator.protocol, simulator.runtimes, scenario, result))
         self._has_diverging_run |= bool(result.divergences)
+        if result.confirming_faults:
+            self._confirm_violation(simulator, scenario, result)
         self.run_checks()
         is_stall = result.ending in reports.STALL_KINDS and not result.divergences
         if is_stall and is_stall_optional and self._has_hit():
@@ -160,6 +163,14 @@ class ObservationSink:
         for divergence in result.divergences:
             self.claim_divergence(divergence)
             self._diverging_scenarios[scenario] = True
+
+    def _confirm_violation(self, simulator: Simulator, scenario: Scenario, result: RunResult) -> None:
+        """A correct daemon with a late log suggests a violation in every run, so later ones are sampled."""
+        self._suggestion_count += 1
+        if self._suggestion_count.bit_count() == 1 and len(scenario.rules) < MAX_RULES:
+            for fault in result.confirming_faults:
+                if simulator.run(add_rules(scenario, [fault])).violations:
+                    return
 
     def claim_divergence(self, divergence: Divergence) -> None:
         """Record that the result has `divergence` as a hit. Like ones of experiments get no triage."""

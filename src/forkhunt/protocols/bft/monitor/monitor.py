@@ -137,6 +137,20 @@ def check_logged_votes(
     return [describe_violation(protocol, check, None, format_vote) for check in checks]
 
 
+def find_early_output(
+    protocol: Protocol,
+    scenario: Scenario,
+    log: StepLog,
+    options: MonitorOptions,
+    type_codes: Mapping[str, int],
+) -> FailedCheck | None:
+    """Return the first check that fails if each vote counts only from its line, as in a prompt log."""
+    layout = _VoteLayout(0, 0, bytes(_LOGGED_VALUE_SIZE), type_codes)
+    strict_options = options._replace(has_late_logs=False)
+    checks = _run_checks(protocol, scenario, cast("KernelStepLog", log), strict_options, layout)
+    return next((check for check in checks if check.other_vote is None), None)
+
+
 def _format_block_id(vote: CastVote) -> str:
     return "nil" if vote.block_id is None else vote.block_id.hex()
 
