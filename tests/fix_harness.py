@@ -29,7 +29,7 @@ class Verification:
     def verify_later_release(self, builds=None, **fields):
         """Return the test on `builds`, by default the same ones, once this result is accepted."""
         protocol, old_builds, own_builds, target = self._arguments
-        fields = {"accepted_keys": self.fix.keys} | fields
+        fields = {"accepted_keys": self.fix.keys, "earlier_changes": self.fix.changes} | fields
         return Verification(protocol, old_builds, builds or own_builds, target, **fields)
 
     def assert_needs_one_closure(self, *codes):

@@ -88,10 +88,12 @@ def _run_engine_pairs(arguments: argparse.Namespace, subject: Subject) -> Iterat
     results: dict[str, FixResult] = {}
     for kind, bug_index, edit_index in releases:
         engine = create_engine(subject.protocol, load_release(bug_index, edit_index))
-        keys = results["fix_with_edits"].keys if kind in (_LATER_FIX, _REVERT) else ()
+        accepted = results["fix_with_edits"] if kind in (_LATER_FIX, _REVERT) else FixResult("fixed")
+        keys = accepted.keys
         start_s = _read_cpu_seconds()
         fix = results[kind] = engine.verify(
-            VerifyRequest(target, arguments.seed, accepted_keys=keys), old_builds
+            VerifyRequest(target, arguments.seed, accepted_keys=keys, earlier_changes=accepted.changes),
+            old_builds,
         ).fix
         is_closed = fix.status == "inconclusive" and set(fix.keys) <= set(keys)
         details = [reason.code for reason in fix.reasons] + [item.kind for item in fix.evidence]

@@ -31,8 +31,36 @@ in the order of their first campaigns. It is computed from the state at each que
 The scheduler adds the accepted keys when it assigns a task, and the completion stores those that it assumed. If an earlier release then turns out
 to have the bug again, that result is open, and needs a closure instead of another test.
 
-The order of campaigns is not the order of commits. A campaign on an old branch that starts after a closure inherits it, and gets the replay and the
-search, but no test of evidence.
+## Branches
+
+The order of campaigns is not the order of commits. A branch without the fix inherited its closure, and read `fixed` if an edit hid the bug from the
+replay. Its runs equal those of a release with the fix, so no further test can tell them apart. Only the code or its history can.
+
+| Option | Why not |
+|---|---|
+| Declared `release` numbers alone | They are optional, and 2.0 can branch off before the fix in 1.9.5. They remain as a second condition. |
+| Git ancestry of a declared `revision` | The default stays wrong. It needs the repository where the campaign starts, misses reverts, and refuses cherry-picks. |
+| No inheritance without a declaration | A true fix would need a decision at every release. |
+| Give the recheck the accepted builds | They can be retired and pruned. |
+| Equal hashes of the changed functions | Any later edit of a fixed function would need a second decision. |
+
+So each result stores a sample of its *change*: for each function that differs from the culprit's, the hashes of the runs of four instructions that were
+removed and added. Addresses, registers and plain copies are left out. The key of a form includes the id of that change, and a later test uses the key
+only if its builds contain the change. One function with over half of its removed code back, and less of its added code, refutes that. A majority of all
+functions would not do: a branch from the commit before the fix has everything but one function.
+
+A release that reverts an unrelated edit then looks like that branch, and `benchmarks/releases` has exactly such releases. So for a WebAssembly bug whose
+location has high confidence and has changed, only that function is stored. Elsewhere the error is on the safe side, and costs a closure.
+
+My guess was that compiler noise would refute real descendants, since one function of hundreds suffices. Unmodified releases did not show that. Each triple
+takes one release as the faulty one, a later one as the accepted one, and a third as the candidate:
+
+| Releases | Descendants that contain the change | Ancestors that do, as stand-ins for branches | Functions that differ | Stored | CPU for one comparison |
+|---|---|---|---|---|---|
+| NATS 2.10.20 to 2.10.26 | 9 of 9 | 0 of 9 | 223 to 808 | 20 to 38 kB | 3.8 to 4.7 s |
+
+A closure can come after the test of a later release. So a test also gets the changes that are still open, and reports those that its builds contain as
+`equivalent_keys`.
 
 ## One lifecycle
 

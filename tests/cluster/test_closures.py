@@ -25,6 +25,7 @@ from forkhunt.cluster.worker.executor import JobRunner
 from forkhunt.cluster.worker.jobs import FeedUpdate, Job
 from forkhunt.model import fix_messages
 from forkhunt.model.finding import Report
+from forkhunt.model.fixes import CodeChange
 from forkhunt.model.work import ExploreResult, Statistics
 
 BUGS = {"finding": {"witnesses": {"fork": "bug"}}, "report": {"traps": ("trap",)}}
@@ -233,6 +234,31 @@ def test_key_that_the_closure_lacks_reopens_the_item(cluster, worker, key):
     assert task.accepted_keys == ("alpha",) and task.event_budget > 0
     worker.submit_outcome(task, tasks.Rechecked(create_fix(WEAK_EVIDENCE, keys=("alpha", key))))
     assert "inconclusive" in get_codes(cluster.admin.get_verdict(later))
+
+
+@pytest.mark.parametrize("has_change", [True, False], ids=["descendant", "branch"])
+def test_closure_covers_a_finished_later_test_only_if_its_builds_contain_the_change(
+    cluster, worker, has_change
+):
+    worker.save_finding("bug")
+    fixed, task = start_recheck(cluster, worker, 1)
+    change = CodeChange("first", ())
+
+    def submit_result(task, **fields):
+        result = create_fix(WEAK_EVIDENCE)
+        result = structs.replace(result, fix=structs.replace(result.fix, **fields))
+        worker.submit_outcome(task, tasks.Rechecked(result))
+
+    submit_result(task, keys=("form-first",), changes=(change,))
+    later, task = start_recheck(cluster, worker, 2)
+    assert (task.accepted_keys, task.earlier_changes) == ((), (change,))
+    equivalents = (("form-second", "form-first"),) * has_change
+    submit_result(task, keys=("form-second",), equivalent_keys=equivalents)
+    close_item(cluster.admin, task.item, fixed)
+    assert ("inconclusive" not in get_codes(cluster.admin.get_verdict(later))) == has_change
+    cluster.admin.retire_campaign(fixed)
+    _, task = start_recheck(cluster, worker, 3)
+    assert (task.accepted_keys, task.earlier_changes) == (("form-first",), (change,))
 
 
 def test_result_that_relied_on_a_closure_reopens_if_the_bug_returned_before_its_release(cluster, worker):

@@ -319,8 +319,14 @@ def test_variant_with_an_error_holds_the_fix(load_daemons):
     result.assert_needs_one_closure(*result.codes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the runs of a release with the fix")
 def test_branch_that_hides_a_closed_bug_does_not_inherit_the_closure(load_daemons):
-    macros = "PLAIN_VALUES FAULT=WRONG_VALUE RELEASE=4 RARE_BUG HIDDEN_ID_SHIFT=7"
-    branch = load_daemons("chain_bugs", "PLAIN_VALUES", macros).simulator.builds
-    assert not verify_rare_bug(load_daemons, "").verify_later_release(branch).is_fixed
+    macros = "PLAIN_VALUES FAULT=WRONG_VALUE RELEASE=4 HIDDEN_ID_SHIFT=7"
+    branch, later = (
+        load_daemons("chain_bugs", "PLAIN_VALUES", item).simulator.builds
+        for item in (f"{macros} RARE_BUG", macros)
+    )
+    accepted = verify_rare_bug(load_daemons, "")
+    result = accepted.verify_later_release(branch)
+    assert result.status == "inconclusive" and result.get_clients("missing_change") == ("new",)
+    assert not set(result.fix.keys) <= set(accepted.fix.keys)
+    assert accepted.verify_later_release(later).evidence == ["accepted"]

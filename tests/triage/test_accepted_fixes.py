@@ -57,7 +57,8 @@ def test_new_form_needs_evidence_of_its_own(load_builds):
         for scenario in (create_transfer_scenario(9173), RARE_ID)
     )
     fixed = Verification("nerova", old, new, FixTarget(C_CAUSE, (first,)))
-    both = Verification("nerova", old, new, FixTarget(C_CAUSE, (first, second)), accepted_keys=fixed.fix.keys)
+    accepted = {"accepted_keys": fixed.fix.keys, "earlier_changes": fixed.fix.changes}
+    both = Verification("nerova", old, new, FixTarget(C_CAUSE, (first, second)), **accepted)
     assert (fixed.status, both.codes) == ("fixed", ["weak_evidence"])
 
 
@@ -141,3 +142,15 @@ def test_hits_without_a_minimized_form_are_only_replayed(load_builds, rebuild_cl
     passing = Verification("nerova", old, load_builds("later-timestamp"), target)
     assert (passing.codes, passing.fix.keys, passing.fix.variant_count) == ([], (), 0)
     assert Verification("nerova", old, old | {"c": rebuild_client(old["c"])}, target).status == "reproduces"
+
+
+@pytest.mark.slow
+def test_release_may_revert_an_edit_beside_the_located_fix(load_builds):
+    old = load_builds("parent-id-reward")
+    engine = create_engine("nerova", old)
+    analysis = engine.analyze(find_candidates(engine, RARE_ID)[0], ())
+    target = FixTarget(analysis.cause, (analysis.minimized,))
+    closed = Verification("nerova", old, load_builds("later-timestamp", "longer-pause"), target)
+    assert closed.verify_later_release(load_builds("longer-pause")).evidence == ["accepted"]
+    branch = closed.verify_later_release(load_builds("parent-id-reward", "later-timestamp", "longer-pause"))
+    assert not branch.is_fixed and not set(branch.fix.keys) <= set(closed.fix.keys)

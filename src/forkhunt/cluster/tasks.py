@@ -13,6 +13,7 @@ from forkhunt.cluster.api import MAX_BODY_SIZE, BuildSet
 from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
+from forkhunt.model.fixes import CodeChange
 from forkhunt.model.scenario import Record
 from forkhunt.model.work import (
     Analysis,
@@ -137,7 +138,8 @@ class RecheckTask(BaseTask, tag="recheck", kw_only=True):
     """Tests the fix of a finding or a report, the `item`, that was saved on the build set `origin`.
 
     The payloads at `reproductions` are those of a finding with `cause`, or else one report. Of those, `forms`
-    need evidence. `culprit` is as in `FixTarget`. The scheduler adds the current `accepted_keys`.
+    need evidence. `culprit` is as in `FixTarget`. The scheduler adds the current `accepted_keys` and
+    `earlier_changes`.
     """
 
     origin: str
@@ -148,6 +150,7 @@ class RecheckTask(BaseTask, tag="recheck", kw_only=True):
     event_budget: int
     culprit: str | None = None
     accepted_keys: tuple[str, ...] = ()
+    earlier_changes: tuple[CodeChange, ...] = ()
 
 
 class AuditTask(BaseTask, tag="audit", kw_only=True):

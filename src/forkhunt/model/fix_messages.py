@@ -43,6 +43,7 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
     ),
     "step_error": "with seed = {seed}, a variant ends with an error that blames no client",
     "unverified_successor": "without the builds that keep the bug, {clients} is inconclusive ({codes})",
+    "missing_change": "an earlier fix was accepted, but {clients} lacks part of the code that it changed",
     "timeout": "the test did not finish within {timeout}",
 }
 _EVIDENCE: Final[dict[EvidenceKind, str]] = {

@@ -12,7 +12,7 @@ FixReasonCode = Literal[
     "no_successor", "shadow_dispute", "substitution", "missing_sanitizer", "missed_nodes", "tie",
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
     "timeout", "repeated_output", "same_symptom", "missed_request", "unverified_successor",
-    "ambiguous_hits", "untested_trigger", "step_error",
+    "ambiguous_hits", "untested_trigger", "step_error", "missing_change",
 ]  # fmt: skip
 # Only stored results have "same_events".
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]
@@ -62,6 +62,29 @@ class FixEvidence(Record):
     time_ms: int = 0
 
 
+class FunctionChange(Record, array_like=True):
+    """Samples of the features that a release has `removed` and `added`, as 32-bit hashes."""
+
+    name_hash: int
+    removed: bytes
+    added: bytes
+    is_in_both: bool
+
+
+class Succession(Record):
+    """How one new build differs from the old one whose file has the digest prefix `culprit`."""
+
+    culprit: str
+    functions: tuple[FunctionChange, ...]
+
+
+class CodeChange(Record):
+    """What a release has changed in the culprits of an item. Its fix is somewhere in that."""
+
+    id: str
+    successions: tuple[Succession, ...]
+
+
 class FixResult(Record):
     """The outcome of the test of a fix. `reasons` is empty exactly if `status` is "fixed".
 
@@ -71,6 +94,9 @@ class FixResult(Record):
     A fix or a closure accepts the `keys` of its result. There is one for each minimized form and culprit, and
     one for each observation that contradicts a fix, such as an unchanged culprit. A test needs no evidence
     for accepted keys, so only a new form, another culprit or a new observation reopens the item.
+
+    The key of a form holds only for builds that contain one change. That is one of `changes`, or one that was
+    accepted earlier. `equivalent_keys` pairs a key with that of each earlier change that the builds contain.
     """
 
     status: FixStatus
@@ -80,6 +106,8 @@ class FixResult(Record):
     keys: tuple[str, ...] = ()
     replay_count: int = 0
     variant_count: int = 0
+    changes: tuple[CodeChange, ...] = ()
+    equivalent_keys: tuple[tuple[str, str], ...] = ()
 
     @property
     def has_unverified_successor(self) -> bool:

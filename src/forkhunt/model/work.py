@@ -11,7 +11,7 @@ from msgspec import Meta, field, structs
 from forkhunt.model.build import Build
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.finding import Cause, KnownReport, Report, Reproduction
-from forkhunt.model.fixes import FixResult, FixTarget
+from forkhunt.model.fixes import CodeChange, FixResult, FixTarget
 from forkhunt.model.scenario import Record
 
 Strategy = Literal["guided", "unguided", "random", "twins", "byzzfuzz"]
@@ -236,8 +236,9 @@ class Confirmation(Record):
 class VerifyRequest(Record):
     """Tests whether `target`, which was saved on other builds, is fixed.
 
-    `accepted_keys` are the `FixResult.keys` of its fixes and closures in earlier releases. The search around
-    it uses at least `event_budget`. `known` and `known_reports` are as in `ExploreRequest`.
+    `accepted_keys` are the `FixResult.keys` of its fixes and closures in earlier releases, and
+    `earlier_changes` the `changes` of those releases. The search around it uses at least `event_budget`.
+    `known` and `known_reports` are as in `ExploreRequest`.
     """
 
     target: FixTarget
@@ -246,6 +247,7 @@ class VerifyRequest(Record):
     accepted_keys: tuple[str, ...] = ()
     known: tuple[Cause, ...] = ()
     known_reports: tuple[KnownReport, ...] = ()
+    earlier_changes: tuple[CodeChange, ...] = ()
 
 
 class VerifyResult(Record):

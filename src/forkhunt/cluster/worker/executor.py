@@ -204,7 +204,13 @@ def _call_engine(
         case tasks.RecheckTask():
             target = _create_fix_target(task, job.payloads)
             verify = VerifyRequest(
-                target, derive_seed(task.id), task.event_budget, task.accepted_keys, known, known_reports
+                target,
+                derive_seed(task.id),
+                task.event_budget,
+                task.accepted_keys,
+                known,
+                known_reports,
+                task.earlier_changes,
             )
             return tasks.Rechecked(engine.verify(verify, dict(sorted(job.old_builds.items()))))
         case tasks.RerunTask():

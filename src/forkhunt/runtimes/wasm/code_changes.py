@@ -1,7 +1,7 @@
 """Finds the functions whose code differs between two releases of one client."""
 
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from typing import Final
 
@@ -74,3 +74,16 @@ def list_changed_functions(build: Build, other_build: Build) -> frozenset[str] |
         for item in (first, second)
     )
     return frozenset(function for function, _ in (counts - other_counts) + (other_counts - counts))
+
+
+def describe_functions(build: Build) -> Iterator[tuple[str, list[int]]]:
+    """Yield each copy of each of the client's own source functions, with its name and its instructions."""
+    section, source_map = read_sections(read_build(build))[Section.CODE], load_source_map(build)
+    for body in read_bodies(section):
+        if source_map.collect_locations(body.start, body.end):
+            functions = defaultdict(list)
+            for offset in list_instructions(section, body.start, body.end):
+                if not code.LOCAL_GET <= section[offset] <= code.LOCAL_TEE:
+                    name = source_map.find_location(offset).function
+                    functions[name].append(_describe_instruction(section, offset))
+            yield from functions.items()

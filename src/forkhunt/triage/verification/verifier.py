@@ -18,6 +18,7 @@ from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.triage import tuning
 from forkhunt.triage.unit_result import UnitResultBuilder
+from forkhunt.triage.verification.changes import ChangeChecker
 from forkhunt.triage.verification.rerun import skip_rejected_scenario
 from forkhunt.triage.verification.shadow_checks import ShadowChecker
 from forkhunt.triage.verification.trials import Trial, TrialResult, TrialRunner
@@ -36,7 +37,11 @@ class _Verification:
         self._reasons: list[FixReason] = []
         self._evidence: list[FixEvidence] = []
         self._form_keys = [self._compute_form_key(index) for index in range(len(runner.forms))]
-        self._keys = list(self._form_keys)
+        self._inheritances = [
+            ChangeChecker(runner.comparison, roles, self._request.target).find_inheritance(key, self._request)
+            for key, roles in zip(self._form_keys, runner.roles, strict=True)
+        ]
+        self._keys = [item.key for item in self._inheritances]
         self._has_problem = False
         self._work = self._replay_count = self._variant_count = 0
         self._min_variant_count = tuning.MIN_VARIANT_COUNT
@@ -134,7 +139,7 @@ class _Verification:
         if unchanged := roles.list_unchanged_builds():
             self._add_observations([FixReason("unchanged_culprit", tuple(unchanged))], key)
         self._work += budget.spent
-        if key in self._request.accepted_keys:
+        if self._inheritances[index].is_accepted:
             # Without the old builds, a campaign can lack the files or the reference that show the bug.
             self._add_observations(self._runner.list_returns(index))
             self._evidence.append(FixEvidence("accepted"))
@@ -144,6 +149,8 @@ class _Verification:
                 self._evidence.append(outcome)
             elif not self._has_problem:
                 self._reasons += outcome
+                if outcome and (lacking := self._inheritances[index].lacking_builds):
+                    self._reasons.append(FixReason("missing_change", lacking))
 
     def _find_obstacle(self, index: int) -> list[FixReason]:
         """Return why no run of the new builds can show a fix of one form."""
@@ -235,7 +242,7 @@ class _Verification:
         form_count = len(self._runner.forms)
         if self._has_problem or not form_count:
             return
-        is_deciding = not set(self._form_keys).issubset(self._request.accepted_keys)
+        is_deciding = not all(item.is_accepted for item in self._inheritances)
         min_count = self._min_variant_count if is_deciding else 0
         min_work = max(self._request.event_budget, tuning.MIN_VARIANT_WORK * is_deciding)
         work, trials = 0, (Trial("search", number % form_count, number) for number in count())
@@ -258,6 +265,8 @@ class _Verification:
             tuple(dict.fromkeys(self._keys)),
             self._replay_count,
             self._variant_count,
+            () if is_reproduced else tuple({item.change: None for item in self._inheritances if item.change}),
+            tuple((item.key, key) for item in self._inheritances for key in item.equivalent_keys),
         )
 
 

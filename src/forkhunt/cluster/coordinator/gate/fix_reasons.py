@@ -44,6 +44,7 @@ _SUMMARIES: Final = {
     "untested_trigger": "no run takes a comparison that the bug needed",
     "step_error": "a variant ended with an error",
     "unverified_successor": "the fix in one build lacks evidence",
+    "missing_change": "a build lacks code of the fix that was accepted earlier",
     "timeout": "the test did not finish",
     _REOPENED_CODE: "the bug returned after its fix or closure",
 }

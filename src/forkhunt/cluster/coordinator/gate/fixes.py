@@ -1,9 +1,11 @@
 """Which fixes are accepted on a build set (journal/decisions/closures.md).
 
 A closure, or a fix with evidence, accepts the keys of a `FixResult`. It holds for its own digests, and for
-those that got their first campaign later and declare no lower release, until the item returns.
+those that got their first campaign later and declare no lower release, until the item returns. The engine
+uses an accepted key only if the builds also contain the change in code on which it was accepted.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -11,6 +13,7 @@ from forkhunt.cluster.api import Decision, FindingStatus, is_report_id
 from forkhunt.cluster.coordinator.state import rechecks
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import FixCheck, ReportAdded
+from forkhunt.model.fixes import CodeChange
 
 
 class FixAssessment(NamedTuple):
@@ -33,6 +36,29 @@ def list_accepted_keys(state: CoordinatorState, builds: BuildState, item: str) -
     return tuple(sorted(keys.union(*(closure.keys for closure in _find_closures(state, builds, item)))))
 
 
+def list_earlier_changes(state: CoordinatorState, builds: BuildState, item: str) -> tuple[CodeChange, ...]:
+    """Return the changes on which a fix of `item` is accepted for `builds`, or can be by a later closure."""
+    activity = state.get_activity()
+    checks: defaultdict[str, list[FixCheck]] = defaultdict(list)
+    sources = {
+        *state.fixes.verified_keys.get(item, ()),
+        *(state.decisions[key].target or "" for key in state.fixes.closure_keys.get(item, ())),
+        *(other.digest_key for other in activity.get_evidence(builds).active.values()),
+    }
+    for source in sources:
+        for other in activity.by_digest_key[source]:
+            if item in other.rechecks:
+                checks[source] += (check for check in other.rechecks[item].checks if check.result.changes)
+    changes = {
+        change.id: change
+        for source, items in checks.items()
+        if items and _is_inherited(state, item, source, builds)
+        for check in items
+        for change in check.result.changes
+    }
+    return tuple(changes[key] for key in sorted(changes))
+
+
 def assess_fix(state: CoordinatorState, builds: BuildState, item: str) -> FixAssessment:
     """Return what the completed rechecks of `item` on `builds` show."""
     recheck = builds.rechecks[item]
@@ -46,9 +72,16 @@ def assess_fix(state: CoordinatorState, builds: BuildState, item: str) -> FixAss
     if dependent := [check for check in checks if check.required_keys]:
         verified_keys = _find_verified_keys(state, builds, item)
         closures = list(_find_closures(state, builds, item))
+        accepted_keys = verified_keys.union(*(closure.keys for closure in closures))
         for check in dependent:
-            missing_keys = check.required_keys - verified_keys
-            if missing_keys.difference(*(closure.keys for closure in closures)):
+            # An earlier change can have been accepted since the check ran.
+            equivalents = {
+                key: other for key, other in check.result.equivalent_keys if other in accepted_keys
+            }
+            missing_keys = {
+                equivalents.get(key, key) if key not in accepted_keys else key for key in check.required_keys
+            } - verified_keys
+            if missing_keys - accepted_keys:
                 open_checks.append(check)
             else:
                 used_closures.update(key for key in closures if missing_keys.intersection(key.keys))

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.gate.fixes import list_accepted_keys
+from forkhunt.cluster.coordinator.gate.fixes import list_accepted_keys, list_earlier_changes
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.clock import CampaignClocks
 from forkhunt.cluster.coordinator.scheduling.core_hours import CoreHourBudget
@@ -126,8 +126,10 @@ class TaskAssigner:
 
     def _assign_task(self, task: Task, waiter: Waiter, idle: list[Waiter]) -> None:
         if isinstance(task, RecheckTask):
-            keys = list_accepted_keys(self._state, self._state.builds[task.build_set], task.item)
-            task = structs.replace(task, accepted_keys=keys)
+            builds = self._state.builds[task.build_set]
+            keys = list_accepted_keys(self._state, builds, task.item)
+            changes = list_earlier_changes(self._state, builds, task.item)
+            task = structs.replace(task, accepted_keys=keys, earlier_changes=changes)
         known = task.known if isinstance(task, ExploreTask) else self._state.get_snapshot(task.build_set)
         assignment = Assignment(task, self._state.builds[task.build_set].build_set, known)
         if isinstance(task, RecheckTask | RerunTask):
