@@ -261,7 +261,6 @@ def test_fix_of_a_constant_bug_counts_only_with_the_events_of_the_old_run(load_d
     assert result.codes == codes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no event shows the state that the bug needs")
 def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(load_daemons):
     bug = "PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
     old, new = (

@@ -95,22 +95,21 @@ def test_trigger_in_another_function_is_no_fix(replay_release, old, new):
     assert replay_release(old, new) == (125, ["untested_trigger"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="comparisons are paired within one file")
 def test_trigger_in_another_file_is_no_fix(replay_release):
-    assert replay_release(add_comparison(OLD_AMOUNT), add_function(NEW_AMOUNT, "#endif"))[0] != 0
+    assert replay_release(add_comparison(OLD_AMOUNT), add_function(NEW_AMOUNT, "#endif")) == (
+        125,
+        ["untested_constant"],
+    )
 
 
 def test_fix_in_a_renamed_function_is_fixed(replay_release):
     assert replay_release(add_comparison(OLD_AMOUNT), RENAME, is_kept=False) == (0, [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="on every input tried, it acts as a true fix does"
-)
 @pytest.mark.parametrize(
     ("add_bug", "runtime"),
     [(add_arithmetic, "wasm"), (add_comparison, "native")],
     ids=["arithmetic", "native"],
 )
 def test_other_amount_without_a_probed_comparison_is_no_fix(replay_release, add_bug, runtime):
-    assert replay_release(add_bug(OLD_AMOUNT), add_bug(NEW_AMOUNT), runtime)[0] != 0
+    assert replay_release(add_bug(OLD_AMOUNT), add_bug(NEW_AMOUNT), runtime) == (125, ["untested_constant"])

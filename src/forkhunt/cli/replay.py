@@ -39,7 +39,7 @@ _TRIAL_NAMES: Final = {
     "values": "bindings of a stored scenario",
     "recorded": "runs of the old and the new builds",
     "timing": "runs with other timing",
-    "masked": "variants on the old builds",
+    "variant": "variants on the old builds",
     "search": "variants on the new builds",
 }
 

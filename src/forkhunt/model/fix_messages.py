@@ -5,7 +5,7 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.model.fixes import EvidenceKind, FixEvidence, FixReason, FixReasonCode
+from forkhunt.model.fixes import DETAIL_FIELDS, EvidenceKind, FixEvidence, FixReason, FixReasonCode
 from forkhunt.model.formatter import format_indexes
 
 _REASONS: Final[dict[FixReasonCode, str]] = {
@@ -41,6 +41,11 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
         "{clients} still has a condition that the bug needed, and no run of the new builds gave it the "
         "result that it had in the old run"
     ),
+    "untested_constant": (
+        "{clients} shows the bug again with the old value of a constant, and no run shows that its new "
+        "value is the correct one"
+    ),
+    "work_limit": "the runs of these builds are too expensive for the budget of the test",
     "step_error": "with seed = {seed}, a variant ends with an error that blames no client",
     "unverified_successor": "without the builds that keep the bug, {clients} is inconclusive ({codes})",
     "missing_change": "an earlier fix was accepted, but {clients} lacks part of the code that it changed",
@@ -59,7 +64,8 @@ _EVIDENCE: Final[dict[EvidenceKind, str]] = {
         "the old builds show this cause in {hit_count} of {run_count} variants, and the new builds in none"
     ),
     "same_events": (
-        "the new builds have the events of the old run, each in the same millisecond, and do not show the bug"
+        "the new builds repeat the old run up to its faulty step; the old builds show the bug in {hit_count} "
+        "of {run_count} variants, and the new builds in none"
     ),
     "accepted": "it was fixed or closed in an earlier release, and has not returned",
 }
@@ -73,7 +79,7 @@ def format_fix_reason(reason: FixReason) -> str:
     fields["clients"] = " and ".join(reason.clients) or "all builds"
     # A stored reason can lack a field that a later wording uses.
     text = _REASONS[reason.code].format_map(defaultdict(lambda: "?", fields))
-    return f"{text}: {fields['location']}" if "location" in fields else text
+    return ": ".join([text, *(str(fields[key]) for key in DETAIL_FIELDS if key in fields)])
 
 
 def format_fix_evidence(evidence: FixEvidence) -> str:

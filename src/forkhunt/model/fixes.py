@@ -1,6 +1,6 @@
 """The inputs and the result of the test of a fix (docs/fixing.md). `fix_messages.py` has their wording."""
 
-from typing import Literal
+from typing import Final, Literal
 
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.scenario import Record
@@ -12,10 +12,11 @@ FixReasonCode = Literal[
     "no_successor", "shadow_dispute", "substitution", "missing_sanitizer", "missed_nodes", "tie",
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
     "timeout", "repeated_output", "same_symptom", "missed_request", "unverified_successor",
-    "ambiguous_hits", "untested_trigger", "step_error", "missing_change",
+    "ambiguous_hits", "untested_trigger", "step_error", "missing_change", "untested_constant", "work_limit",
 ]  # fmt: skip
-# Only stored results have "same_events".
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]
+# These fields of a reason quote the code or the output of a build.
+DETAIL_FIELDS: Final = ("location", "error")
 
 
 class RecordedRun(Record):

@@ -159,12 +159,12 @@ def read_function_names(name_section: bytes) -> dict[int, str]:
 
 
 def encode_integer(value: int) -> bytes:
-    """Encode a non-negative `value` as LEB128 that is valid both signed and unsigned."""
+    """Encode `value` as signed LEB128. That of a non-negative one is also valid as unsigned."""
     encoded = bytearray()
-    while value >= 0x40:
+    while not -0x40 <= value < 0x40:
         encoded.append(value & 0x7F | 0x80)
         value >>= 7
-    return bytes([*encoded, value])
+    return bytes([*encoded, value & 0x7F])
 
 
 def encode_sized(content: bytes) -> bytes:

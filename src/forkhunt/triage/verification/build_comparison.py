@@ -77,10 +77,17 @@ class BuildComparison:
 
     def substitute_builds(self, roles: Binding) -> Simulator:
         """Return a simulator of the old builds, in which the new ones of `roles` replace the others."""
-        new = self.simulator
-        runtimes = self._retimed_runtimes | {old: new.runtimes[name] for old, name in roles.items()}
-        builds = {**self.old_simulator.builds, **{old: new.builds[name] for old, name in roles.items()}}
-        return hide_runs(Simulator(new.protocol, runtimes, builds))
+        return self.replace_old_builds(
+            {old: self.simulator.builds[name] for old, name in roles.items()},
+            {old: self.simulator.runtimes[name] for old, name in roles.items()},
+        )
+
+    def replace_old_builds(self, builds: Mapping[str, Build], runtimes: Mapping[str, Runtime]) -> Simulator:
+        """Return a simulator of the old builds, in which `builds` and their `runtimes` replace some."""
+        all_builds = {**self.old_simulator.builds, **builds}
+        return hide_runs(
+            Simulator(self.simulator.protocol, {**self._retimed_runtimes, **runtimes}, all_builds)
+        )
 
     def compare_nodes(
         self, run: RecordedRun, nodes: Sequence[int], trial: int, *, has_rules: bool = True

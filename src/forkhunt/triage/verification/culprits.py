@@ -112,6 +112,12 @@ class Roles:
             return list(dict.fromkeys(pair for pair in pairs if pair[0] in self.culprits))
         return [(old, new) for old, successors in self._successors.items() for new in successors]
 
+    def list_changed_successions(self) -> list[tuple[str, str]]:
+        """Return those of `list_successions` that have two different files."""
+        return [
+            (old, new) for old, new in self.list_successions() if new not in self._lineage.list_copies(old)
+        ]
+
     def list_unchanged_builds(self) -> list[str]:
         """Return the new builds with a culprit's file and limits, unless a changed suspect can be faulty."""
         lineage = self._lineage

@@ -5,6 +5,7 @@ reworded, or a value was never reported.
 """
 
 import re
+import zlib
 from collections.abc import Collection
 from typing import Final, NamedTuple
 
@@ -16,7 +17,7 @@ from forkhunt.model.fixes import FixReason
 from forkhunt.model.node_rules import list_effects
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.requests import get_request
-from forkhunt.model.scenario import Crash, Scenario
+from forkhunt.model.scenario import Scenario
 from forkhunt.model.segment import RESULTS_SEPARATOR
 from forkhunt.model.violation import LOST_WRITE, Violation
 from forkhunt.observers.symptoms import is_fork
@@ -26,6 +27,7 @@ from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.simulator.trace import TraceStep
 from forkhunt.triage.detection.reports import ReportEvidence
 
 # The log patterns that the rule monitor reads.
@@ -33,11 +35,15 @@ _VOTE_EVENT: Final = re.compile(r"prevote|precommit|leader|vote\d+")
 
 
 class ObservedRun(NamedTuple):
-    """A run. `values` has when a node first reported each value, by node and height."""
+    """A run. `values` has when a node first reported each value, by node and height.
+
+    Each of `outputs` is the time, the node and the checksum of a write or a message.
+    """
 
     scenario: Scenario
     result: RunResult
     values: dict[tuple[int, int], dict[bytes, int]]
+    outputs: set[tuple[int, int, int]]
 
 
 class OldHit(NamedTuple):
@@ -48,9 +54,10 @@ class OldHit(NamedTuple):
     evidence: ReportEvidence | None
 
 
-def observe_run(simulator: Simulator, scenario: Scenario) -> ObservedRun:
-    """Run `scenario`."""
+def observe_run(simulator: Simulator, scenario: Scenario, *, has_outputs: bool = False) -> ObservedRun:
+    """Run `scenario`. `has_outputs` makes it slower, since no step can then come from the cache."""
     values: dict[tuple[int, int], dict[bytes, int]] = {}
+    outputs: set[tuple[int, int, int]] = set()
 
     def read_values(run: Run, result: RunResult) -> RunResult:
         records = run.memory.get_records()
@@ -61,7 +68,12 @@ def observe_run(simulator: Simulator, scenario: Scenario) -> ObservedRun:
             )
         return result
 
-    return ObservedRun(scenario, simulator.run(scenario, observers=[read_values]), values)
+    def read_outputs(step: TraceStep) -> None:
+        payloads = (payload for kind, _, payload in step.outputs if kind in (abi.SEND, abi.WRITE))
+        outputs.update((step.time_ms, step.node, zlib.crc32(payload)) for payload in payloads)
+
+    result = simulator.run(scenario, observers=[read_values], on_step=read_outputs if has_outputs else None)
+    return ObservedRun(scenario, result, values, outputs)
 
 
 def _has_results(value: bytes) -> bool:
@@ -143,60 +155,3 @@ def list_missed_inputs(
         if not _has_values(protocol, old.evidence, height, new):
             reasons.append(FixReason("missed_values", fields=(("height", height),)))
     return reasons
-
-
-def _list_first_times(run: ObservedRun) -> dict[int, dict[bytes, int]]:
-    """Return, by height, when any node first reported each value."""
-    by_height: dict[int, dict[bytes, int]] = {}
-    for (_, height), values in run.values.items():
-        times_ms = by_height.setdefault(height, {})
-        times_ms.update(
-            {value: min(time_ms, times_ms.get(value, time_ms)) for value, time_ms in values.items()}
-        )
-    return by_height
-
-
-def _find_end(evidence: ReportEvidence | None, old: ObservedRun) -> tuple[int, int | None]:
-    """Return the time at which `old` had `evidence`, and its height if that has several values."""
-    old_times = _list_first_times(old)
-    height = getattr(evidence, "height", None)
-    if height is not None and len(times_ms := old_times.get(height, {})) > 1:
-        return sorted(times_ms.values())[1], height
-    last_ms = max((time_ms for times_ms in old_times.values() for time_ms in times_ms.values()), default=0)
-    return getattr(evidence, "time_ms", last_ms + 1), None
-
-
-def has_same_events(evidence: ReportEvidence | None, old: ObservedRun, new: ObservedRun) -> bool:
-    """Test whether the nodes logged and finalized the same in both runs, until `old` had `evidence`.
-
-    Each event must keep its millisecond. The release then has no visible shift in timing that could hide
-    the bug. It can still have changed a state that no event shows, so this alone is no evidence of a fix.
-    """
-    # What a torn write leaves depends on its bytes, which no event has.
-    if any(
-        isinstance(rule, Crash) and (rule.disk == "tear" or rule.torn_writes) for rule in old.scenario.rules
-    ):
-        return False
-    end_ms, faulty_height = _find_end(evidence, old)
-    # A check of a write ends the run sooner if it passes.
-    end_ms = min(
-        [end_ms, *(item.time_ms for item in new.result.events if item.name.startswith(CHECK_PREFIX))]
-    )
-
-    def list_events(run: ObservedRun) -> list[object]:
-        """A log line can have the faulty value, and many fixes add a write or a sync."""
-        events = (item for item in run.result.events if item.time_ms < end_ms and not item.is_file_operation)
-        values = (
-            (node, height, value, time_ms)
-            for (node, height), times_ms in sorted(run.values.items())
-            for value, time_ms in sorted(times_ms.items())
-            if time_ms < end_ms and (faulty_height is None or height < faulty_height)
-        )
-        return [*(item._replace(detail="") for item in events), *values]
-
-    events = list_events(old)
-    if faulty_height is None:
-        return bool(events) and events == list_events(new)
-    # Another value, such as a block id, can be what the bug needs.
-    old_values, new_values = (_list_first_times(run).get(faulty_height, {}).keys() for run in (old, new))
-    return bool(new_values) and new_values <= old_values and events == list_events(new)

@@ -78,8 +78,8 @@ class Form(ABC):
         """Run `scenario` on old builds, and return it if it has the item's symptom."""
 
     @abstractmethod
-    def find_masked_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
-        """As `find_hit`, if the item's mask also removes that symptom."""
+    def find_variant_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
+        """As `find_hit`, at any height. If the item has a mask, it must remove that symptom."""
 
     @abstractmethod
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
@@ -154,12 +154,13 @@ class FindingForm(Form):
             if item.client in self.culprits
         }
 
-    def find_masked_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
+    def find_variant_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
         result, protocol = simulator.run(scenario), simulator.protocol
         for divergence in result.divergences[:1]:
             is_similar = is_fork(protocol, divergence) == is_fork(protocol, self._original.divergence)
-            if is_similar and _is_removed(simulator, Hit(scenario, result, divergence), self._mask):
-                return OldHit(scenario, result, divergence)
+            hit = OldHit(scenario, result, divergence)
+            if is_similar and not self.has_other_cause(simulator, hit):
+                return hit
         return None
 
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
@@ -231,7 +232,12 @@ class ReportForm(Form):
     def has_mask(self) -> bool:
         # The mask of a failure can be that of an assertion, which hides any bug.
         is_exact = self._report.form.is_exact and self._report.kind != "client_failure"
-        return is_exact and self.find_masked_hit(self.simulator, self.scenario) is not None
+        occurrence = Occurrence(self.simulator, self._report, self.scenario)
+        return (
+            is_exact
+            and self._find_occurrence(occurrence, self.simulator) is not None
+            and occurrence.is_removed_by([self._report.form])
+        )
 
     def find_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
         hit = self._find_occurrence(Occurrence(simulator, self._report, scenario), simulator)
@@ -241,10 +247,10 @@ class ReportForm(Form):
             return hit if len(set(heights)) == 1 else None
         return hit
 
-    def find_masked_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
+    def find_variant_hit(self, simulator: Simulator, scenario: Scenario) -> OldHit | None:
         occurrence = Occurrence(simulator, self._report, scenario)
         hit = self._find_occurrence(occurrence, simulator)
-        return hit if hit and occurrence.is_removed_by([self._report.form]) else None
+        return hit if hit and (not self.has_mask or occurrence.is_removed_by([self._report.form])) else None
 
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
         occurrence = Occurrence(simulator, self._report, hit.scenario)

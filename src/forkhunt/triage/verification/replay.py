@@ -16,6 +16,7 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator, create_simulator
 from forkhunt.simulator.trace import TraceStep
+from forkhunt.triage import tuning
 from forkhunt.triage.detection.reports import is_report_reproduced, is_report_shown
 from forkhunt.triage.replay.opened_bundle import OpenBundle
 from forkhunt.triage.replay.reproduction import find_divergence, is_reproduced
@@ -28,6 +29,8 @@ from forkhunt.triage.verification.verifier import verify_fix
 
 # A test has over 100 runs, so from here on it takes longer than the start of more processes.
 _SLOW_RUN_WORK: Final = WORK_PER_SECOND // 4
+# Each process repeats the old run, and starts trials whose results the test no longer needs.
+_SPARE_RUN_COUNT: Final = 8
 
 
 class Replay(NamedTuple):
@@ -68,11 +71,14 @@ def verify_bundle(
     simulator = create_simulator(load_protocol(bundle.protocol), builds)
     runner = TrialRunner(simulator, bundle.builds, request)
     is_slow = replay_work >= _SLOW_RUN_WORK
+    process_count = min(
+        process_count, max(1, tuning.MAX_VERIFICATION_WORK // (_SPARE_RUN_COUNT * replay_work + 1))
+    )
     with (
         closing(TrialPool(runner, bundle.builds, process_count, on_trial, has_slow_trials=is_slow)) as pool,
         observe_task(simulator, earlier_causes=runner.causes) as builder,
     ):
-        return verify_fix(runner, builder, pool.map_trials, has_locations=True)
+        return verify_fix(runner, builder, pool.map_trials, has_details=True)
 
 
 def replay_bundle(

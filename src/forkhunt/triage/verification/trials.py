@@ -4,10 +4,11 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from itertools import count
 from random import Random
-from typing import Literal, NamedTuple
+from typing import Final, Literal, NamedTuple, Protocol
 
 from msgspec import structs
 
+from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.neighbors import NeighborGenerator, shift_timing
 from forkhunt.model.build import Build
 from forkhunt.model.dictionary import DictionaryRandom
@@ -15,7 +16,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Reproduction
 from forkhunt.model.fixes import FixReason, get_recorded_run, list_recorded_runs
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.work import VerifyRequest
+from forkhunt.model.work import SearchOptions, VerifyRequest
 from forkhunt.observers.constants import load_dictionary
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.work_clock import WorkBudget, exclude_work
@@ -30,25 +31,40 @@ from forkhunt.triage.unit_result import UnitResultBuilder
 from forkhunt.triage.verification.binding import Binding, bind_scenario
 from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.culprits import Roles
-from forkhunt.triage.verification.exercise import OldHit, has_same_events, list_missed_inputs, observe_run
+from forkhunt.triage.verification.exercise import OldHit, list_missed_inputs, observe_run
 from forkhunt.triage.verification.forms import FindingForm, Form, ReportForm
+from forkhunt.triage.verification.old_run import follows_old_run
 from forkhunt.triage.verification.problems import ProblemFilter
 from forkhunt.triage.verification.rerun import bind_all_roles
-from forkhunt.triage.verification.triggers import TriggerChecker, generate_small_scenario
+
+_SMALL_OPTIONS: Final = SearchOptions(node_counts=(4,), node_count_weights=(1,), heights=6)
+
+
+class CodeCheck(Protocol):
+    """Tracks the code that the old run needed for its bug, and that a successor has kept."""
+
+    def is_pending(self, run_count: int) -> bool:
+        """Test whether untested code remains after `run_count` variants."""
+
+    def run_scenario(self, simulator: Simulator, scenario: Scenario) -> bool:
+        """Run `scenario` on `simulator`. Return whether it tested more of that code."""
+
+    def find_untested_code(self) -> FixReason | None:
+        """Return a reason, with the field "location", if some of that code remains untested."""
 
 
 class Trial(NamedTuple):
     """The variant `number` of the form at `form_index`.
 
     A "search" variant runs on the new builds. The others run on the old builds and, if they show the item
-    there, on the new ones: "recorded" is the form itself, "timing" only shifts its timing, and "masked" is
-    any variant whose hit the item's mask removes.
+    there, on the new ones: "recorded" is the form itself, "timing" only shifts its timing, and "variant" is
+    any variant. If the item has a mask, only the hits that it removes count.
 
     A "replay" is the binding `number` of the stored scenario at `form_index` of `TrialRunner.runs`, on the
     new builds. With "values", only the recorded values of a finding count there, which set `is_hit`.
     """
 
-    kind: Literal["replay", "values", "search", "recorded", "timing", "masked"]
+    kind: Literal["replay", "values", "search", "recorded", "timing", "variant"]
     form_index: int
     number: int = 0
 
@@ -56,14 +72,14 @@ class Trial(NamedTuple):
 class TrialResult(NamedTuple):
     """`problems` contradict a fix. If the old builds show the item, the new ones lack `missed_inputs`.
 
-    `has_same_events` is as in exercise.py, and `is_saturated` as in problems.py. `error` is why the
+    `follows_old_run` is as in old_run.py, and `is_saturated` as in problems.py. `error` is why the
     trial has no result.
     """
 
     problems: tuple[FixReason, ...] = ()
     is_hit: bool = False
     missed_inputs: tuple[FixReason, ...] = ()
-    has_same_events: bool = False
+    follows_old_run: bool = False
     is_saturated: bool = False
     work: int = 0
     error: str | None = None
@@ -87,6 +103,12 @@ class _Cluster(NamedTuple):
     scenario: Scenario
     successors: tuple[str, ...]
     old_roles: tuple[str, ...] = ()
+
+
+def _generate_small_scenario(random: Random, simulator: Simulator) -> Scenario:
+    """Return a scenario that is unrelated to any item."""
+    generator = Generator(random, simulator.protocol, simulator.client_names, _SMALL_OPTIONS)
+    return generator.generate_scenario(generator.choose_node_count())
 
 
 def _bind_cause(cause: Cause, binding: Binding) -> Cause:
@@ -190,17 +212,16 @@ class TrialRunner:
                     reasons.append(FixReason("substitution", cluster.successors))
         return reasons
 
-    def cover_triggers(self, form_index: int, triggers: TriggerChecker) -> list[FixReason]:
-        """Run scenarios until they have taken all `triggers` of one form. Return their problems."""
+    def run_code_check(self, form_index: int, check: CodeCheck) -> list[FixReason]:
+        """Run scenarios until they have tested all code of `check`. Return their problems."""
         assert self._filter is not None
         simulator, parents = self.comparison.simulator, self.list_parents(form_index)
         for cluster in self._list_clusters(form_index, self.forms[form_index].scenario):
             with suppress(InputError):
-                triggers.run_scenario(cluster.simulator, cluster.scenario)
+                if check.is_pending(0):
+                    check.run_scenario(cluster.simulator, cluster.scenario)
         for number in take_within_work(count(), tuning.MAX_TRIGGER_SEARCH_WORK):
-            # Ordinary runs take most outcomes, which spares each of those an experiment.
-            is_early = number < tuning.EARLY_TRIGGER_VARIANT_COUNT
-            if not any(triggers.untested.values() if is_early else triggers.list_triggers()):
+            if not check.is_pending(number):
                 break
             random = self._create_random(Trial("search", form_index, -1 - number), simulator)
             with suppress(InputError):
@@ -208,9 +229,9 @@ class TrialRunner:
                 variant = (
                     NeighborGenerator(random, simulator, parents).generate_variant()
                     if number % 2 == 0
-                    else generate_small_scenario(random, simulator)
+                    else _generate_small_scenario(random, simulator)
                 )
-                if triggers.run_scenario(simulator, variant) and (
+                if check.run_scenario(simulator, variant) and (
                     problems := self._filter.check_run(simulator, variant, simulator.run(variant))
                 ):
                     return problems
@@ -270,7 +291,7 @@ class TrialRunner:
             hit = form.find_hit(simulator, shift_timing(random, form.scenario))
             return None if hit is None or form.has_other_cause(simulator, hit) else hit
         generator = NeighborGenerator(random, simulator, [form.scenario])
-        return form.find_masked_hit(simulator, shift_timing(random, generator.generate_variant()))
+        return form.find_variant_hit(simulator, shift_timing(random, generator.generate_variant()))
 
     def _compare_builds(self, trial: Trial) -> TrialResult:
         """Each successor needs one cluster in which it faces the inputs of the old hit."""
@@ -278,12 +299,15 @@ class TrialRunner:
         if (hit := self._find_old_hit(trial)) is None:
             return TrialResult()
         form, protocol = self.forms[trial.form_index], self.comparison.simulator.protocol
-        old_run = observe_run(form.simulator, hit.scenario) if trial.kind == "recorded" else None
+        is_recorded = trial.kind == "recorded"
+        old_run = observe_run(form.simulator, hit.scenario, has_outputs=True) if is_recorded else None
         rule_indexes = form.hit.result.fired_rules if form.hit else ()
         missed: dict[str, list[FixReason]] = {}
         following: set[str] = set()
         for simulator, scenario, successors, old_roles in self._list_clusters(trial.form_index, hit.scenario):
-            run = observe_run(simulator, scenario)
+            run = observe_run(
+                simulator, scenario, has_outputs=is_recorded and not following.issuperset(successors)
+            )
             if old_roles and form.has_problem(simulator, scenario, run.result, old_roles):
                 return TrialResult((FixReason("substitution", successors),), is_hit=True)
             if not old_roles:
@@ -294,7 +318,12 @@ class TrialRunner:
             reasons = list_missed_inputs(protocol, hit, run, rule_indexes, successors)
             for name in successors:
                 missed[name] = min(missed.get(name, reasons), reasons, key=len)
-            if old_run and not reasons and has_same_events(hit.evidence, old_run, run):
+            if (
+                old_run
+                and not reasons
+                and not following.issuperset(successors)
+                and follows_old_run(hit.evidence, form.simulator, old_run, simulator, run)
+            ):
                 following.update(successors)
         missed_inputs = tuple(dict.fromkeys(reason for reasons in missed.values() for reason in reasons))
         if not missed:

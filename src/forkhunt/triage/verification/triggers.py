@@ -5,13 +5,11 @@ does. Only its code differs (journal/decisions/untested-triggers.md).
 """
 
 from collections.abc import Iterable, Iterator
-from random import Random
 from typing import Final
 
-from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.failures import list_failure_frames
+from forkhunt.model.fixes import FixReason
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.work import SearchOptions
 from forkhunt.runtimes.wasm import conditions
 from forkhunt.runtimes.wasm.conditions import Outcome
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
@@ -27,7 +25,6 @@ from forkhunt.triage.verification.forms import Form
 
 # The analysis of a finding has compiled this variant of a build already.
 _PROBES: Final = Probes.COMPARISONS | Probes.STORES | Probes.CALLS
-_SMALL_OPTIONS: Final = SearchOptions(node_counts=(4,), node_count_weights=(1,), heights=6)
 
 
 @exclude_work()
@@ -44,26 +41,17 @@ def _collect_outcomes(runtime: ProbedRuntime) -> set[Outcome]:
     return conditions.collect_outcomes(runtime.build, runtime.tables.comparison_counts)
 
 
-def generate_small_scenario(random: Random, simulator: Simulator) -> Scenario:
-    """Return a scenario that is unrelated to any item."""
-    generator = Generator(random, simulator.protocol, simulator.client_names, _SMALL_OPTIONS)
-    return generator.generate_scenario(generator.choose_node_count())
-
-
 class TriggerChecker:
-    """A *trigger* is an outcome of a comparison in a culprit, without which `form` does not show its item.
-
-    `untested` has, by successor and by its outcome, the culprit and the outcome that this one stands for.
-    """
+    """Implements `CodeCheck` for *triggers*: the outcomes of a culprit's comparisons that `form` needs."""
 
     def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
-        self._form, self._simulator, lineage = form, comparison.simulator, comparison.lineage
-        pairs = [(old, new) for old, new in roles.list_successions() if new not in lineage.list_copies(old)]
+        self._form, self._simulator, pairs = form, comparison.simulator, roles.list_changed_successions()
         self._old = _load_probed_runtimes(form.simulator, dict.fromkeys(old for old, _ in pairs))
         self._new = _load_probed_runtimes(self._simulator, dict.fromkeys(new for _, new in pairs))
         self._old_simulator = form.simulator.copy_with_runtimes(self._old)
         self._triggers: dict[tuple[str, Outcome], bool] = {}
-        self.untested: dict[str, dict[Outcome, tuple[str, Outcome]]] = {name: {} for name in self._new}
+        # By successor and by its outcome: the culprit and the outcome that this one stands for.
+        self._untested: dict[str, dict[Outcome, tuple[str, Outcome]]] = {name: {} for name in self._new}
         # Whether a successor that has kept a trigger would be noticed.
         self.is_complete = bool(pairs) and bool(self._old) and self._is_shown()
         if not self.is_complete:
@@ -75,27 +63,37 @@ class TriggerChecker:
             outcomes = _collect_outcomes(self._old[old])
             kept = conditions.map_outcomes(self._old[old].build, outcomes, self._new[new].build)
             self.is_complete &= 2 * len(kept) >= len(outcomes)
-            self.untested[new] |= {
+            self._untested[new] |= {
                 other: (old, outcome)
                 for outcome, other in kept.items()
                 if not self._is_assertion(outcome, other)
             }
 
+    def is_pending(self, run_count: int) -> bool:
+        # Ordinary runs take most outcomes, which spares each of those an experiment.
+        is_early = run_count < tuning.EARLY_TRIGGER_VARIANT_COUNT
+        return any(self._untested.values() if is_early else self._list_triggers())
+
     def run_scenario(self, simulator: Simulator, scenario: Scenario) -> bool:
-        """Run `scenario` on `simulator`. Return whether it took an untested outcome."""
-        count = sum(map(len, self.untested.values()))
+        count = sum(map(len, self._untested.values()))
         # Among old builds, a successor has the name of its predecessor.
         probed = {self._simulator.digests[name]: runtime for name, runtime in self._new.items()}
         runtimes = {name: probed[digest] for name, digest in simulator.digests.items() if digest in probed}
         simulator.copy_with_runtimes(runtimes).run(scenario)
         for name, runtime in self._new.items():
             for outcome in _collect_outcomes(runtime):
-                self.untested[name].pop(outcome, None)
-        return sum(map(len, self.untested.values())) < count
+                self._untested[name].pop(outcome, None)
+        return sum(map(len, self._untested.values())) < count
 
-    def list_triggers(self) -> Iterator[tuple[str, Outcome]]:
-        """Yield each untested outcome that stands for a trigger, with its successor. Forget the others."""
-        for name, outcomes in self.untested.items():
+    def find_untested_code(self) -> FixReason | None:
+        for name, outcome in self._list_triggers():
+            location = outcome.condition.location.format_text()
+            return FixReason("untested_trigger", (name,), (("location", location),))
+        return None
+
+    def _list_triggers(self) -> Iterator[tuple[str, Outcome]]:
+        """Yield each untested outcome that stands for a trigger, with its successor."""
+        for name, outcomes in self._untested.items():
             for outcome, origin in sorted(outcomes.items(), key=repr):
                 if origin not in self._triggers:
                     self._triggers[origin] = self._is_trigger(*origin)

@@ -42,6 +42,8 @@ _SUMMARIES: Final = {
     "weak_evidence": "the bug did not recur, but the evidence is weak",
     "ambiguous_hits": "the hits can be those of another bug",
     "untested_trigger": "no run takes a comparison that the bug needed",
+    "untested_constant": "no run tests the new value of a constant that the bug needed",
+    "work_limit": "the runs are too expensive for the test",
     "step_error": "a variant ended with an error",
     "unverified_successor": "the fix in one build lacks evidence",
     "missing_change": "a build lacks code of the fix that was accepted earlier",

@@ -1,0 +1,54 @@
+"""Reads and replaces the immediate operands in a native build's executable."""
+
+import io
+import zipfile
+from array import array
+from collections.abc import Mapping
+
+from iced_x86 import Decoder, Mnemonic, OpKind, Register
+
+from forkhunt.files.build_settings import split_build
+from forkhunt.files.native.archive import EXECUTABLE_PATH, unpack_build
+from forkhunt.files.native.elf import parse_elf
+from forkhunt.model.build import Build
+from forkhunt.runtimes.constant_pairs import Code, Constant
+
+_IMMEDIATE_KINDS = frozenset(value for name, value in vars(OpKind).items() if name.startswith("IMMEDIATE"))
+# Without an immediate, these depend on register allocation and alignment.
+_IGNORED_MNEMONICS = frozenset((Mnemonic.MOV, Mnemonic.NOP, Mnemonic.INT3))
+
+
+def read_code(build: Build) -> Code:
+    """Return the code of `build`, without addresses and frame sizes. Offsets are in its executable."""
+    name = f"build {build.path}"
+    content = unpack_build(split_build(build)[0], name)[EXECUTABLE_PATH]
+    elf = parse_elf(content, name)
+    first, last = elf.segments[0], elf.segments[-1]
+    addresses = range(0) if elf.is_relocatable else range(first.address, last.address + last.memory_size)
+    opcodes = array("H")
+    constants: list[Constant] = []
+    for start, end in elf.code_ranges:
+        for instruction in (decoder := Decoder(64, content[start:end], ip=start)):
+            has_immediate = not _IMMEDIATE_KINDS.isdisjoint((instruction.op1_kind, instruction.op2_kind))
+            if has_immediate and instruction.op0_register != Register.RSP:
+                offsets = decoder.get_constant_offsets(instruction)
+                offset, size = instruction.ip + offsets.immediate_offset, offsets.immediate_size
+                value = int.from_bytes(content[offset : offset + size], "little", signed=True)
+                if size and value not in addresses:
+                    constants.append(Constant(len(opcodes), value, offset, size))
+            if has_immediate or instruction.mnemonic not in _IGNORED_MNEMONICS:
+                opcodes.append(instruction.mnemonic)
+    return Code(opcodes, constants)
+
+
+def replace_constants(content: bytes, values: Mapping[Constant, int]) -> bytes:
+    """Return the build `content` with other `values` for some constants. One that does not fit stays."""
+    files = unpack_build(content, "the build")
+    executable = bytearray(files[EXECUTABLE_PATH])
+    for (_, _, offset, size), value in values.items():
+        if -(1 << 8 * size - 1) <= value < 1 << 8 * size - 1:
+            executable[offset : offset + size] = value.to_bytes(size, "little", signed=True)
+    with zipfile.ZipFile(output := io.BytesIO(), "w") as archive:
+        for path, data in (files | {EXECUTABLE_PATH: bytes(executable)}).items():
+            archive.writestr(zipfile.ZipInfo(path.lstrip("/")), data, zipfile.ZIP_DEFLATED, 1)
+    return output.getvalue()
