@@ -35,6 +35,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 400 x 64 simulated executors: the budget and 17 s, on 11.1%. **Not run** at 1,000 or after 27 releases. With real builds on three cores, a base with a frequent bug took 110 s for a budget of 20 s, which **misses**. | 2e4a17e0, b3cedd38 | `python benchmarks/elastic_fleet.py --agents 400 --hours 72 --releases 1 --checks 182500 --check-count 40 --burst 30` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
 | The long history check exits with 0 | Exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 67583c18 | CONTRIBUTING.md, "The history check" |
+| Its second workload, with checks, closures, retirement and pruning, exits with 0 | Exit code 0: no violation in 131,212 requests and 200 faults, and a worst failover of 0.25 s | 908366b8 | `python -m history retention DIR` |
 
 ## Real bugs
 

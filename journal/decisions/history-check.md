@@ -248,3 +248,6 @@ Each run had three cores of a machine with a load of 55 to 170, which the load g
 | First | ef9165eb | 81 of 200 | 108,142 | None | Interrupted after 14 minutes, so it had no audit. No reply was `clean`. Requests waited up to 191 s, mostly with the errors of earlier faults, and two count as refusals during a single fault. |
 | Second | 9b31f2c5 | 65 of 200 | 92,544 | None | Interrupted, so it had no audit and no reruns. Tests shared its cores. |
 | Second | 9e02b85d | 50 of 50 | 43,593 | None | All cycles ran, with 22 prunes, and no single fault gave a refusal. It exited with 1: too few faults, and a worst failover of 2.2 s. |
+
+**The second workload passes.** At 908366b8, with [the corrected checker](../bugs/checker-lacked-inherited-fixes.md), one run on all cores of a machine with a load of 20 to 70 exited with 0. It had 200 faults,
+131,212 requests with 18,597 `clean` replies, 70 retirements, 73 prunes, 9 closures and 49 finished checks. The worst failover took 0.25 s, and the worst repair 9.6 s.
