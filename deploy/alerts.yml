@@ -17,5 +17,9 @@ groups:
       - alert: ForkhuntNoWorkers
         expr: sum(forkhunt_workers) == 0 and min(forkhunt_campaign_settled) == 0
         for: 5m
+      - alert: ForkhuntNewFinding
+        expr: time() - max by (kind) (forkhunt_new_item_timestamp_seconds) < 3600
+      - alert: ForkhuntWebhookFails
+        expr: min by (webhook) (forkhunt_webhook_failure_seconds) > 600 or max(forkhunt_webhook_file_invalid) == 1
       - alert: ForkhuntTasksFail
         expr: sum by (instance) (increase(forkhunt_worker_tasks_total{result="failed"}[15m])) > 3

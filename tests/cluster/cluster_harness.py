@@ -102,6 +102,8 @@ class ThreadCluster:
         # A full collection of the test process's objects would stall all nodes for longer than a read waits.
         gc.freeze()
         self.directory = directory
+        # Whether coordinators save events, which tests that count records do not expect.
+        self.has_events = False
         self.nodes: dict[str, NodeThread] = {}
         # A bound socket that does not listen reserves the port while its node is stopped.
         self._reservations = {name: socket.socket() for name in (*STORAGE_NODES, *COORDINATORS)}
@@ -121,7 +123,9 @@ class ThreadCluster:
             self.nodes[name] = NodeThread(
                 serve_storage(self.config, int(index), directory, listener)
                 if program == "storage"
-                else serve_coordinator(self.config, directory, listener)
+                else serve_coordinator(
+                    self.config, directory, listener, index=int(index) if self.has_events else None
+                )
             )
 
     def start_worker(self, name: str, job_count: int = 1) -> None:

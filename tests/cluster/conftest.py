@@ -2,7 +2,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster
+from cluster_harness import COORDINATORS, STORAGE_NODES, TIMEOUT_S, ScriptedWorker, ThreadCluster
+
+from forkhunt.cluster.coordinator.http.notifications import delivery, notifier
 
 
 @pytest.fixture(autouse=True)
@@ -23,6 +25,16 @@ def cluster(stopped_cluster: ThreadCluster) -> ThreadCluster:
     stopped_cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
     stopped_cluster.wait_until_ready()
     return stopped_cluster
+
+
+@pytest.fixture
+def enable_events(stopped_cluster: ThreadCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    stopped_cluster.has_events = True
+    monkeypatch.setattr(notifier, "PASS_INTERVAL_S", 0.05)
+    monkeypatch.setattr(notifier, "MAX_ANNOUNCEMENT_DELAY_S", 0.0)
+    monkeypatch.setattr(notifier, "PROBE_TIMEOUT_S", TIMEOUT_S)
+    for name in ("IDLE_INTERVAL_S", "FIRST_RETRY_DELAY_S", "MAX_RETRY_DELAY_S"):
+        monkeypatch.setattr(delivery, name, 0.05)
 
 
 @pytest.fixture

@@ -140,7 +140,10 @@ def test_long_running_cluster(tmp_path, call_command, monkeypatch):
 
         backup = call_command("cluster", "backup", tmp_path / "backup")
         replaced = call_command("cluster", "replace", 1)["nodes"][1]
-        assert (replaced["record_count"], replaced["build_count"]) == (backup["record_count"], 2)
+        # A coordinator can save an event at any time.
+        later_backup = call_command("cluster", "backup", tmp_path / "later-backup")
+        assert backup["record_count"] <= replaced["record_count"] <= later_backup["record_count"]
+        assert replaced["build_count"] == 2
         call_command("cluster", "restore", tmp_path / "backup", expected_code=2)
     finally:
         assert len(call_command("cluster", "down")["stopped"]) == 8

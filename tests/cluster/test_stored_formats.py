@@ -33,6 +33,7 @@ CLOSURES = VERSION_1.with_name("version-1-closures")
 CHECKS = VERSION_1.with_name("version-1-checks")
 RETIREMENT = VERSION_1.with_name("version-1-retirement")
 PRUNED = VERSION_1.with_name("version-2")
+EVENTS = VERSION_1.with_name("version-2-events")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
@@ -65,6 +66,7 @@ def test_fixtures_have_every_record_type():
         *read_entries(CLOSURES),
         *read_entries(RETIREMENT),
         *read_entries(PRUNED),
+        *read_entries(EVENTS),
     ]
     record_types = {type(records.decode_entry(entry).record) for entry in entries}
     assert record_types == set(typing.get_args(records.LogRecord))
@@ -79,6 +81,14 @@ def test_pruned_backup_with_segments_is_restored(tmp_path):
         ("incomplete", 0),
     ]
     assert [campaign.statistics.scenario_count for campaign in state.campaigns.values()] == [4, 4]
+
+
+def test_stored_events_and_ticket_are_read():
+    state = replay_entries(read_entries(EVENTS))
+    events = [stored.record for stored, _ in state.events.list_events({}, 10)]
+    assert [(event.kind, event.status) for event in events] == [("finding", "new"), ("verdict", "blocked")]
+    assert state.get_ticket(events[0].item) == "https://example.org/7"
+    assert list(state.events.list_events(state.events.webhook_cursors["ci"], 10)) == []
 
 
 def decode_record(**fields):

@@ -136,3 +136,13 @@ def test_inconclusive_finding_shows_its_reason_to_unrestricted_readers(cluster, 
     page.goto(f"{start_proxy('alpha-team')}#{campaign}?item={finding.id}")
     expect(page.locator("#item")).to_contain_text("details need an unrestricted reader")
     expect(page.locator("#item")).not_to_contain_text("beta halts")
+
+
+def test_ticket_is_linked_from_the_list_and_the_item(cluster, start_proxy, page):
+    campaign, url = ScriptedWorker(cluster).save_finding("bug"), "https://tracker.example.org/7"
+    [finding] = cluster.list_finding_ids()
+    cluster.admin.make_decision(api.DecisionRequest("id", "link", finding, "its ticket", url))
+    page.goto(f"{start_proxy()}#{campaign}")
+    expect(page.locator("#owners").get_by_role("link", name=url)).to_have_attribute("href", url)
+    page.locator("#owners").get_by_role("link", name=fake_engine.create_cause("bug").summary).click()
+    expect(page.locator("#item-summary").get_by_role("link", name=url)).to_have_attribute("href", url)

@@ -15,6 +15,7 @@ from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.host.processes import get_core_count
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.cluster.webhook_file import WEBHOOK_FILE_NAME, read_webhooks
 from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.campaign import CLIENT_NAME, parse_duration
 from forkhunt.model.errors import InputError
@@ -117,6 +118,7 @@ def start_cluster(
     with disk.lock_directory(directory):
         if not (directory / CONFIG_NAME).exists():
             initialize_cluster(directory)
+        read_webhooks(directory / WEBHOOK_FILE_NAME)  # A coordinator only logs the error.
         local = LocalCluster(directory, get_core_count() if job_count is None else job_count, engine)
         local.start_nodes()
         _print_statuses(local, local.wait_until_ready(), as_json)

@@ -175,12 +175,34 @@ def declare_culprit(
     _make_decision(client, "blame", item, reason, culprit, as_json)
 
 
+@app.command("link")
+@options.pass_client
+def link_ticket(
+    item: ItemArgument,
+    url: Annotated[
+        str, typer.Argument(metavar="URL", help="It is shown wherever the id is, in CI logs too.")
+    ],
+    client: ClusterClient,
+    as_json: output.JsonOption = False,
+) -> None:
+    """Link a finding or a report to its ticket, in place of any earlier one."""
+    _make_decision(client, "link", item, "its ticket", url.strip(), as_json)
+
+
+@app.command("unlink")
+@options.pass_client
+def unlink_ticket(item: ItemArgument, client: ClusterClient, as_json: output.JsonOption = False) -> None:
+    """Remove the ticket of a finding or a report."""
+    _make_decision(client, "link", item, "no ticket", None, as_json)
+
+
 def _show_report(client: ClusterClient, report_id: str, as_json: bool) -> None:
     detail = client.get_report(report_id)
     lines = [
         f"{detail.id} ({detail.report.kind}): {detail.report.message}",
         *_format_builds(detail.build_set),
         *([f"client: {detail.report.client}"] if detail.report.client else []),
+        *([f"ticket: {detail.ticket}"] if detail.ticket else []),
     ]
     output.print_result(detail, "\n".join(lines), as_json)
 
@@ -203,7 +225,8 @@ def _make_decision(
 
 
 def _format_decision(decision: Decision) -> str:
-    target = {"merge": f" into {decision.target}", "blame": f" on {decision.target}"}.get(decision.action, "")
+    preposition = {"merge": "into", "blame": "on", "link": "to"}.get(decision.action)
+    target = f" {preposition} {decision.target}" if preposition and decision.target else ""
     return (
         f"{decision.id}: {decision.action} {decision.subject}{target}, by {decision.actor}: {decision.reason}"
     )

@@ -31,6 +31,7 @@ COMMANDS: Final = {
     "dashboard": ("dashboard:open_dashboard", "Serve a cluster's dashboard to a browser on this machine."),
     "campaign": ("campaign:app", "Start, extend, inspect or stop campaigns on a cluster."),
     "findings": ("findings:app", "List, export, merge or split findings, and waive a verdict's reasons."),
+    "events": ("events:list_events", "Print or follow the new findings, fixes and verdicts."),
     "cluster": ("cluster:app", "Create, start, inspect, stop, back up or restore a cluster."),
     "storage": ("nodes:run_storage", "Run one storage node."),
     "coordinator": ("nodes:run_coordinator", "Run one coordinator."),

@@ -104,7 +104,9 @@ def run_coordinator(node: ServerOptions) -> None:
     cluster = Cluster(node.cluster_directory, storage=node.storage or ())
     with node.run_node(f"coordinator-{node.index}"):
         listener = node.open_listener(cluster.coordinators)
-        run_until_stopped(serve_coordinator(cluster, node.directory, listener, create_asset_routes()))
+        run_until_stopped(
+            serve_coordinator(cluster, node.directory, listener, create_asset_routes(), node.index)
+        )
 
 
 @options.expand_parameter("node", NodeOptions)

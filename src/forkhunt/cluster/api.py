@@ -1,6 +1,7 @@
 """The requests and replies of readers and admins (docs/http-api.md)."""
 
 import hashlib
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Final, Literal
@@ -19,13 +20,17 @@ from forkhunt.model.work import SearchOptions, Statistics
 
 MAX_BODY_SIZE: Final = 32 << 20
 MAX_PAGE_LENGTH: Final = 1000
+MAX_URL_LENGTH: Final = 2000
+
+# Without the characters that would end a link in Markdown or HTML.
+_HTTP_URL: Final = re.compile(r"https?://(?![/?#:])[\w\-.~:/?#\[\]@!$&()*+,;=%]+", re.ASCII | re.IGNORECASE)
 
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 RequestId = Annotated[str, Meta(pattern=r"^[0-9A-Za-z-]{1,64}\Z")]
 Justification = Annotated[str, Meta(pattern=r"\S", max_length=2000)]
 VerdictName = Literal["clean", "blocked", "incomplete", "unavailable"]
 FindingStatus = Literal["reproduces", "unconfirmed", "pending", "inconclusive", "closed", "fixed"]
-DecisionAction = Literal["merge", "split", "waive", "close", "blame"]
+DecisionAction = Literal["merge", "split", "waive", "close", "blame", "link"]
 
 EXIT_CODES: Final[dict[VerdictName, int]] = {"clean": 0, "blocked": 1, "incomplete": 3, "unavailable": 4}
 
@@ -38,6 +43,11 @@ def compute_id(prefix: str, *parts: object) -> str:
 def is_report_id(item_id: str) -> bool:
     """Test whether `item_id` is that of a report, and not of a finding."""
     return item_id.startswith("report-")
+
+
+def is_http_url(text: str) -> bool:
+    """Test whether `text` is an HTTP or HTTPS URL of at most `MAX_URL_LENGTH` characters."""
+    return len(text) <= MAX_URL_LENGTH and bool(_HTTP_URL.fullmatch(text))
 
 
 def format_report_title(kind: str, client: str | None) -> str:
@@ -127,10 +137,11 @@ class Reason(Struct):
 
 
 class Decision(Struct, frozen=True, omit_defaults=True):
-    """An audited merge, split, waiver, closure or blame.
+    """An audited merge, split, waiver, closure, blame or link.
 
-    `subject` is the merged finding, the revoked merge, the waived reason, or the closed or blamed item.
-    `target` is the finding merged into, the digest key of a waiver or closure, or the name of the culprit.
+    `subject` is the merged finding, the revoked merge, the waived reason, or else the item.
+    `target` is the finding merged into, the digest key of a waiver or closure, the name of the culprit, or
+    the URL of a ticket. A link without one removes the ticket.
     """
 
     id: str
@@ -143,7 +154,7 @@ class Decision(Struct, frozen=True, omit_defaults=True):
     # Of a closure: the clients at fault, and the `FixResult.keys` that it accepts.
     clients: tuple[str, ...] = ()
     keys: tuple[str, ...] = ()
-    # Of a blame: it exceeds that of every blame of `subject` that its writer knew.
+    # Of a blame or a link: it exceeds that of every such decision on `subject` that its writer knew.
     sequence_number: int = 0
 
 
@@ -210,6 +221,8 @@ class Verdict(Struct):
     blocking_reports: list[str] = []
     # By each id in `findings` and `blocking_reports`: its suspected clients.
     owners: dict[str, tuple[str, ...]] = {}
+    # By the id of any item that the verdict names: the URL of its ticket, if it has one.
+    tickets: dict[str, str] = {}
 
 
 class CampaignStatus(Struct):
@@ -270,6 +283,7 @@ class Finding(Struct):
     inconclusive_reasons: tuple[str, ...] = ()
     # At least one of `clients` is at fault, but the evidence does not tell which.
     is_tie: bool = False
+    ticket: str | None = None
 
 
 class FindingPage(Struct):
@@ -333,6 +347,7 @@ class ReportSummary(Struct):
     suspects: tuple[str, ...] = ()
     is_waived: bool = False
     has_hidden_cause: bool = False
+    ticket: str | None = None
 
     @property
     def forbids_clean(self) -> bool:
@@ -349,6 +364,7 @@ class EarlierReport(Struct):
     message: str
     status: FindingStatus
     inconclusive_reasons: tuple[str, ...] = ()
+    ticket: str | None = None
 
 
 class ReportList(Struct):
@@ -364,6 +380,7 @@ class ReportDetail(Struct):
     id: str
     report: Report
     build_set: BuildSet
+    ticket: str | None = None
 
 
 class SubmitRequest(Record):
@@ -375,8 +392,8 @@ class SubmitRequest(Record):
 class DecisionRequest(Record):
     """The caller chooses a unique `id`, which makes a retry harmless.
 
-    `target` is the finding to merge into, the campaign of a waiver or closure, or the name of the culprit.
-    `created_at` defaults to the coordinator's time. With it, two coordinators record equal decisions.
+    `target` is the finding to merge into, the campaign of a waiver or closure, the name of the culprit, or a
+    URL. `created_at` defaults to the coordinator's time. With it, two coordinators record equal decisions.
     """
 
     id: RequestId

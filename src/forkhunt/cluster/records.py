@@ -8,6 +8,7 @@ import zstandard
 
 from forkhunt.cluster.api import CampaignSpec, Decision
 from forkhunt.cluster.check_records import CheckFinished, CheckRecord
+from forkhunt.cluster.event_api import EventKind, EventStatus
 from forkhunt.cluster.streams import Entry, Lengths, Position
 from forkhunt.cluster.tasks import (
     AnalyzeTask,
@@ -390,9 +391,41 @@ class ReportMinimized(BaseRecord):
 
 
 class DecisionMade(BaseRecord):
-    """A merge, split, waiver, closure or blame."""
+    """A merge, split, waiver, closure, blame or link."""
 
     decision: Decision
+
+
+class EventAdded(BaseRecord):
+    """Its writer knew `generation` events on its subject, and the restores of `restore_key`.
+
+    `sequence_number` exceeds that of every event that the writer knew, and `parents` is the cursor of those
+    in other streams (coordinator/state/events.py). A verdict without `is_settled` only ends a `clean`.
+    """
+
+    kind: EventKind
+    status: EventStatus
+    campaign: str
+    item: str | None
+    clients: tuple[str, ...]
+    is_settled: bool = True
+    created_at: float = 0.0
+    generation: int = 0
+    restore_key: str = ""
+    sequence_number: int = 0
+    parents: Lengths = {}
+
+    @property
+    def subject(self) -> str:
+        """What the event is about: each one replaces the earlier ones on its subject."""
+        return self.item or self.campaign
+
+
+class WebhookAdvanced(BaseRecord):
+    """The webhook `name` is owed no event that `cursor` covers."""
+
+    name: str
+    cursor: Lengths
 
 
 class BackupRestored(BaseRecord):
@@ -480,6 +513,8 @@ LogRecord = (
     | CampaignRevived
     | BuildSetPruned
     | LogPruned
+    | EventAdded
+    | WebhookAdvanced
     | CheckRecord
 )
 

@@ -12,6 +12,7 @@ import msgspec
 from forkhunt.cluster import api, check_api
 from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.event_api import EventPage
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.cluster.transport.read_tokens import TokenStore
@@ -110,6 +111,10 @@ class ClusterClient:
         """Return the reports of other builds whose fix a campaign tests."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}/reports", api.ReportList).earlier_reports
 
+    def list_events(self, cursor: str) -> EventPage:
+        """Return the first page of the events that follow `cursor`."""
+        return self._get(f"/v1/events?{_encode_query(after=cursor)}", EventPage)
+
     def get_coverage(self, campaign: str) -> api.CampaignCoverage:
         """Return the code that a campaign has executed."""
         return self._get(f"/v1/campaigns/{_quote(campaign)}/coverage", api.CampaignCoverage)
@@ -163,7 +168,7 @@ class ClusterClient:
         return self._post(f"/v1/campaigns/{_quote(campaign)}/scenarios", request, api.CampaignStatus)
 
     def make_decision(self, request: api.DecisionRequest) -> api.Decision:
-        """Record a merge, split, waiver, closure or blame."""
+        """Record a merge, split, waiver, closure, blame or link."""
         if request.created_at is None:
             request = msgspec.structs.replace(request, created_at=time.time())
         return self._post("/v1/decisions", request, api.Decision)

@@ -106,6 +106,9 @@ def format_markdown(report: GateReport) -> str:
     )
     blocking_reports = [item for item in report.reports if item.forbids_clean]
     blocks += _format_table("Blocking reports", _REPORT_COLUMNS, map(_list_report_cells, blocking_reports))
+    if verdict.tickets:
+        # `is_http_url` admits no character that ends an automatic link.
+        blocks += ["## Tickets", "\n".join(f"- `{item}`: <{url}>" for item, url in verdict.tickets.items())]
     other_reports = [item for item in report.reports if not item.forbids_clean]
     other_count = sum(verdict.report_counts.values()) - len(blocking_reports)
     blocks += _format_table(

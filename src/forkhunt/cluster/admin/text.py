@@ -48,7 +48,8 @@ def format_earlier_report(report: EarlierReport) -> str:
     """Return a line on a report of other builds, and one for each reason why its fix is inconclusive."""
     title = format_report_title(report.kind, " or ".join(report.clients))
     summary = report.message.partition("\n")[0]
-    return "\n  ".join([f"{report.id} ({title}, {report.status}): {summary}", *report.inconclusive_reasons])
+    notes = [*report.inconclusive_reasons, *[f"ticket {report.ticket}"] * bool(report.ticket)]
+    return "\n  ".join([f"{report.id} ({title}, {report.status}): {summary}", *notes])
 
 
 def list_notices(verdict: Verdict) -> list[tuple[str, int]]:
@@ -66,6 +67,7 @@ def format_report(report: ReportSummary) -> str:
     notes = [title, *["waived" if report.is_waived else "blocking"] * report.is_blocking]
     notes += [f"same cause as {report.merged_into}"] if report.merged_into else []
     notes += [f"in {location.function}" for location in report.locations[:1] if location.confidence == "high"]
+    notes += [f"ticket {report.ticket}"] if report.ticket else []
     summary = report.message.partition("\n")[0]  # `explain` shows the backtrace.
     return f"{report.id} ({', '.join(notes)}): {summary}"
 
@@ -100,6 +102,7 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
         if verdict.verdict == "blocked":
             lines += [f"  {format_item(verdict, report)}" for report in verdict.blocking_reports]
         lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
+    lines += [f"  ticket of {item}: {url}" for item, url in verdict.tickets.items()]
     lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
     lines += [
         f"  slow build: {name} takes {factor:,} times as long for an event as the other builds"
@@ -147,5 +150,6 @@ def format_finding(finding: Finding) -> str:
     details += [] if finding.stake_share is None else [f"{finding.stake_share:.0%} of the stake"]
     details += [f"merged into {finding.merged_into}"] if finding.merged_into else []
     details += finding.inconclusive_reasons
+    details += [f"ticket {finding.ticket}"] if finding.ticket else []
     status = f" ({finding.status})" if finding.status else ""
     return f"{finding.id}{status}: {finding.summary}\n  {'; '.join(details)}"

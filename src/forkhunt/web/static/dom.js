@@ -51,6 +51,13 @@ export function createDisclosure(key, summary, ...children) {
   return details;
 }
 
+/** Return nothing for an item without a ticket. The coordinator accepts only HTTP and HTTPS URLs. */
+export function createTicketLink(url) {
+  if (!url) return "";
+  const link = Object.assign(createElement("a", url), { href: url, rel: "noreferrer", target: "_blank" });
+  return createElement("div.muted", "Ticket: ", link);
+}
+
 export function createBadge(state, label = state) {
   const badge = createElement("span.badge", label.replaceAll("_", " "));
   badge.dataset.state = state;

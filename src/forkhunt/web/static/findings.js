@@ -1,6 +1,6 @@
 // The panels of findings. The coordinator filters and pages, so the page never holds more than one page.
 
-import { createBadge, createDisclosure, createElement, createTable, getElement, setChildren, setOptions } from "./dom.js";
+import { createBadge, createDisclosure, createElement, createTable, createTicketLink, getElement, setChildren, setOptions } from "./dom.js";
 import { formatCount, formatLocation, formatQuantity } from "./format.js";
 import { createReportLink, getGateEffect, listSuspects, selectRootReports } from "./reports.js";
 import { STATUSES, createLink, pushView, readView, replaceView } from "./view.js";
@@ -36,10 +36,10 @@ function listClients({ reader_client: readerClient, counts }, campaign) {
   return readerClient ? [readerClient] : [...new Set([...Object.keys(campaign.spec.build_set.builds).sort(), ...Object.keys(counts)])];
 }
 
-function createFindingLink({ id, summary, locations: [location] }) {
+function createFindingLink({ id, summary, ticket, locations: [location] }) {
   const link = createLink({ item: id }, summary);
-  if (!location) return [link];
-  return [link, createElement("div", createElement("code", formatLocation(location)), createElement("small", ` ${location.confidence} confidence`))];
+  if (!location) return [link, createTicketLink(ticket)];
+  return [link, createElement("div", createElement("code", formatLocation(location)), createElement("small", ` ${location.confidence} confidence`)), createTicketLink(ticket)];
 }
 
 function createFindingRow(finding, merged = []) {

@@ -1,7 +1,7 @@
 // One finding or report. The proxy exports its bundle and explains it; a coordinator does neither.
 
 import { fetchJson, fetchResponse, resolvePath, summarizeError } from "./api.js";
-import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
+import { createBadge, createElement, createTable, createTicketLink, getElement, setChildren } from "./dom.js";
 import { formatCount, formatLocation, formatQuantity } from "./format.js";
 import { createReportRow, getGateEffect } from "./reports.js";
 import { createLink } from "./view.js";
@@ -91,6 +91,7 @@ function describeFinding({ finding, cause }, verdict) {
   return [
     createElement("h3", finding.status ? createBadge(finding.status) : "", finding.summary),
     createElement("p.muted", facts.join(" · ")),
+    createTicketLink(finding.ticket),
     ...describeFix(finding, verdict),
     createParentLink("Merged into ", finding.merged_into),
     ...describeLocations(finding.locations),
@@ -98,12 +99,13 @@ function describeFinding({ finding, cause }, verdict) {
 }
 
 /** `summary` is set for a report on the campaign's builds, and `earlier` for one whose fix it tests. */
-function describeReport({ id, report }, summary, earlier, verdict) {
+function describeReport({ id, report, ticket }, summary, earlier, verdict) {
   const [title, ...backtrace] = (report.minimized_message ?? report.message).split("\n");
   const effect = summary ? getGateEffect(summary) : earlier ? "found on other builds" : "does not concern this campaign's builds";
   return [
     createElement("h3", earlier ? createBadge(earlier.status) : "", createBadge(report.kind), title),
     createElement("p.muted", `${id} · a report, not a finding · ${effect}`),
+    createTicketLink(ticket),
     ...(earlier ? describeFix(earlier, verdict) : []),
     createParentLink("It has the cause of ", summary?.merged_into),
     backtrace.length ? createElement("pre", backtrace.join("\n")) : "",
@@ -140,6 +142,7 @@ export async function updateItem(requestedId, campaign, signal) {
     "Test a fix": `${replay} --builds campaign.toml`,
     ...(offersClosure ? { "Close (admin)": `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
     ...(isTie || (earlier?.clients ?? summary?.suspects)?.length > 1 ? { "Name the culprit (admin)": `forkhunt findings blame ${id} BUILD --reason TEXT` } : {}),
+    ...((detail.finding ?? detail).ticket ? {} : { "Link its ticket (admin)": `forkhunt findings link ${id} URL` }),
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
   };
   const commandRows = Object.entries(commands).flatMap(([label, command]) => [createElement("dt", label), createElement("dd", createElement("code", command))]);

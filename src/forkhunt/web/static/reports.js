@@ -1,6 +1,6 @@
 // Reports: whether each one blocks, which item lists it, and their panel.
 
-import { createBadge, createDisclosure, createElement, createTable, setChildren } from "./dom.js";
+import { createBadge, createDisclosure, createElement, createTable, createTicketLink, setChildren } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { createLink, readView } from "./view.js";
 
@@ -41,6 +41,7 @@ export function createReportRow(report) {
     createBadge(report.kind),
     createElement("b", ` ${listSuspects(report)?.join(" or ") ?? ""} (${getGateEffect(report)})`),
     createElement("div.message.clamped", createReportLink(report)),
+    createTicketLink(report.ticket),
   );
 }
 
@@ -50,6 +51,7 @@ function createEarlierRow(report) {
     createBadge(report.status),
     createElement("b", ` ${report.clients.join(" or ")} (${report.kind})`),
     createElement("div.message.clamped", createReportLink(report)),
+    createTicketLink(report.ticket),
   );
 }
 

@@ -128,9 +128,9 @@ def _is_inherited(state: CoordinatorState, item: str, source: str, builds: Build
         return True
     report, affected = find_tested_report(state, item), state.fixes.affected_digest_keys
     digest_keys = affected.get(item, set()) | affected.get(report.fingerprint if report else "", set())
-    end = _get_release_order(state, builds.digest_key)
-    earlier = {key: order for key in digest_keys if (order := _get_release_order(state, key)) <= end}
-    if not (earlier and max(earlier.values()) < _get_release_order(state, source) < end):
+    end = get_release_order(state, builds.digest_key)
+    earlier = {key: order for key in digest_keys if (order := get_release_order(state, key)) <= end}
+    if not (earlier and max(earlier.values()) < get_release_order(state, source) < end):
         return False
     # The campaigns of several branches alternate, so their order can contradict the declared releases.
     pairs = [*((key, source) for key in earlier), (source, builds.digest_key)]
@@ -154,7 +154,8 @@ def _find_culprit_clients(state: CoordinatorState, item: str, digest_key: str) -
     }
 
 
-def _get_release_order(state: CoordinatorState, digest_key: str) -> tuple[int, float, str]:
+def get_release_order(state: CoordinatorState, digest_key: str) -> tuple[int, float, str]:
+    """Return a key that sorts releases by their first campaigns."""
     return _rank_campaign(_get_first_campaign(state, digest_key))
 
 

@@ -95,6 +95,8 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         )
         verdict.reasons = list(islice(_sort_reasons(reasons), MAX_LISTED_ITEMS))
         verdict.verdict = "incomplete" if verdict.reasons else "clean"
+    items = *verdict.owners, *(reason.item for reason in verdict.reasons), *(key.subject for key in closures)
+    verdict.tickets = {item: url for item in items if item and (url := state.get_ticket(item))}
     return verdict
 
 

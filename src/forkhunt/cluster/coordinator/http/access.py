@@ -44,7 +44,8 @@ def is_report_visible(state: CoordinatorState, report: ReportAdded, client: str 
     return client in (culprits or CLIENT_NAME.findall(report.message))
 
 
-def _is_item_visible(state: CoordinatorState, item: str, client: str) -> bool:
+def is_item_visible(state: CoordinatorState, item: str, client: str) -> bool:
+    """Test whether `client` may see the finding or report `item`."""
     if not is_report_id(item):
         return is_finding_visible(state, item, client)
     reports = filter(None, (builds.reports.get(item) for builds in state.builds.values()))
@@ -83,13 +84,14 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
     """Return `verdict` without the details that could describe another client's bug."""
     if client is None:
         return verdict
-    owners = {item: names for item, names in verdict.owners.items() if _is_item_visible(state, item, client)}
+    owners = {item: names for item, names in verdict.owners.items() if is_item_visible(state, item, client)}
     return structs.replace(
         verdict,
         reasons=[_restrict_reason(state, reason, client) for reason in verdict.reasons],
         findings=[item for item in verdict.findings if item in owners],
         blocking_reports=[item for item in verdict.blocking_reports if item in owners],
         owners=owners,
+        tickets={item: url for item, url in verdict.tickets.items() if is_item_visible(state, item, client)},
         waivers=[_restrict_decision(state, waiver, client) for waiver in verdict.waivers],
         closures=[_restrict_decision(state, closure, client) for closure in verdict.closures],
         coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
@@ -121,14 +123,14 @@ def restrict_check(status: CheckStatus, identity: Identity) -> CheckStatus:
 
 
 def _restrict_reason(state: CoordinatorState, reason: Reason, client: str) -> Reason:
-    if reason.item and reason.summary and _is_item_visible(state, reason.item, client):
+    if reason.item and reason.summary and is_item_visible(state, reason.item, client):
         return Reason(reason.code, reason.summary, item=reason.item, clients=reason.clients)
     return Reason(reason.code, RESTRICTED_MESSAGE) if reason.subject else reason
 
 
 def _restrict_decision(state: CoordinatorState, decision: Decision, client: str) -> Decision:
     """Every reader sees that a verdict has a waiver or a closure, but the details only for its own items."""
-    if _is_item_visible(state, decision.subject, client):
+    if is_item_visible(state, decision.subject, client):
         return decision
     return structs.replace(
         decision, id="restricted", subject="restricted", reason=RESTRICTED_MESSAGE, clients=(), keys=()

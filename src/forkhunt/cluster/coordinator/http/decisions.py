@@ -4,7 +4,7 @@ import time
 
 from msgspec import structs
 
-from forkhunt.cluster.api import Decision, DecisionRequest, compute_id
+from forkhunt.cluster.api import MAX_URL_LENGTH, Decision, DecisionRequest, compute_id, is_http_url
 from forkhunt.cluster.coordinator.gate import fix_reasons, fixes, gate, grouping, reports
 from forkhunt.cluster.coordinator.http import views
 from forkhunt.cluster.coordinator.state.decision_records import (
@@ -19,7 +19,7 @@ from forkhunt.cluster.transport.errors import RequestError
 
 def find_decision(state: CoordinatorState, request: DecisionRequest) -> Decision | None:
     """Return the saved decision that has the id and the effect of `request`."""
-    target = request.target if request.action in ("merge", "blame") else None
+    target = request.target if request.action in ("merge", "blame", "link") else None
     if request.action in ("waive", "close"):
         target = state.builds[state.get_campaign(request.target or "").build_set].digest_key
     return state.decisions.get(compute_decision_key(request.id, request.action, request.subject, target))
@@ -46,6 +46,8 @@ def create_decision(state: CoordinatorState, request: DecisionRequest, actor: st
             decision = _create_closure(state, decision, state.get_campaign(request.target or ""))
         case "blame":
             decision = _create_blame(state, decision, request.target or "")
+        case "link":
+            decision = _create_link(state, decision, request.target)
     if is_automatic(decision):
         raise RequestError(
             400, f"for the actor {actor!r}, the reason {request.reason!r} marks automatic decisions"
@@ -113,6 +115,19 @@ def _create_blame(state: CoordinatorState, decision: Decision, culprit: str) -> 
         )
     previous = state.fixes.culprit_declarations.get(decision.subject, decision)
     return structs.replace(decision, target=culprit, sequence_number=previous.sequence_number + 1)
+
+
+def _create_link(state: CoordinatorState, decision: Decision, url: str | None) -> Decision:
+    _list_origins(state, decision.subject)
+    # Every reader of the item gets the URL, so it must not have a password.
+    if url is not None and (not is_http_url(url) or "@" in url.split("/")[2]):
+        raise RequestError(
+            400,
+            f"invalid ticket URL: expected https:// or http://, no user name, and up to {MAX_URL_LENGTH} "
+            "ASCII characters without spaces, quotes, `<`, `>` or `|`",
+        )
+    previous = state.tickets.get(decision.subject, decision)
+    return structs.replace(decision, target=url, sequence_number=previous.sequence_number + 1)
 
 
 def _validate_merge(state: CoordinatorState, source: str, target: str) -> str:

@@ -16,6 +16,7 @@ from forkhunt.cluster.coordinator.http import views
 from forkhunt.cluster.coordinator.http.campaign_list import read_statuses
 from forkhunt.cluster.coordinator.http.finding_index import FindingIndex, GroupQuery
 from forkhunt.cluster.coordinator.http.health import get_node_statuses
+from forkhunt.cluster.coordinator.http.notifications.notifier import Notifier
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduling.scheduler import Scheduler
 from forkhunt.cluster.coordinator.scheduling.shares import find_awaited_builds
@@ -44,11 +45,19 @@ def select_exported_campaigns(state: CoordinatorState) -> list[str]:
 class Monitor:
     """Computes everything when it is requested, so it costs other requests nothing."""
 
-    def __init__(self, cluster: Cluster, log: ReplicatedLog, state: CoordinatorState, scheduler: Scheduler):
+    def __init__(
+        self,
+        cluster: Cluster,
+        log: ReplicatedLog,
+        state: CoordinatorState,
+        scheduler: Scheduler,
+        notifier: Notifier,
+    ):
         self._cluster = cluster
         self._log = log
         self._state = state
         self._scheduler = scheduler
+        self._notifier = notifier
         self._index = FindingIndex(state)
         self._probe_lock = asyncio.Lock()
         self._probe_expires_at = 0.0
@@ -109,6 +118,7 @@ class Monitor:
             create_metric("executors", "Executors of those workers.", executor_count),
             create_metric("scheduling_passes_total", "Scheduling passes.", self._scheduler.pass_count),
             create_metric("scheduling_seconds_total", "Time in those passes.", self._scheduler.pass_seconds),
+            *self._notifier.collect_metrics(),
             *(self._describe_campaigns(statuses) if statuses else ()),
         ]
 

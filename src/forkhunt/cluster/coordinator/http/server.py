@@ -23,6 +23,7 @@ from forkhunt.cluster.coordinator.http.checks import CheckServer
 from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
 from forkhunt.cluster.coordinator.http.feeds import FeedServer
 from forkhunt.cluster.coordinator.http.monitoring import Monitor
+from forkhunt.cluster.coordinator.http.notifications.notifier import Notifier
 from forkhunt.cluster.coordinator.http.progress import add_progress
 from forkhunt.cluster.coordinator.http.recordings import create_recording_routes
 from forkhunt.cluster.coordinator.http.shedding import QueryShedder
@@ -46,6 +47,7 @@ from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
+from forkhunt.cluster.webhook_file import WEBHOOK_FILE_NAME
 from forkhunt.model.campaign import MAX_BUILD_SIZE
 from forkhunt.model.finding import Report, Reproduction
 
@@ -70,9 +72,16 @@ class _StartQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 
 async def serve_coordinator(
-    cluster: Cluster, directory: Path, listener: socket.socket, page_routes: Sequence[Route] = ()
+    cluster: Cluster,
+    directory: Path,
+    listener: socket.socket,
+    page_routes: Sequence[Route] = (),
+    index: int | None = None,
 ) -> None:
-    """Run a coordinator on `directory`, which the caller has locked, until cancelled."""
+    """Run a coordinator on `directory`, which the caller has locked, until cancelled.
+
+    It announces and delivers events only if it has its `index` in `cluster.coordinators`.
+    """
     tls = cluster.create_tls_context("coordinator", is_server=True)
     async with create_session(cluster, "coordinator") as session:
         nodes = connect_storage(session, cluster)
@@ -80,7 +89,7 @@ async def serve_coordinator(
         coordinator = Coordinator(
             nodes, state, directory, connect_coordinators(session, cluster), Signer(cluster)
         )
-        monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler)
+        monitor = Monitor(cluster, coordinator.log, state, coordinator.scheduler, coordinator.notifier)
         routes = [*coordinator.get_routes(), *monitor.get_routes(), *page_routes]
         async with (
             serve_routes(routes, listener, tls, msgspec.json, api.MAX_BODY_SIZE),
@@ -95,6 +104,10 @@ async def serve_coordinator(
             group.create_task(coordinator.estimator.sample_periodically())
             group.create_task(checkpoint.write_checkpoints(nodes, state))
             group.create_task(pruning.prune_cache(coordinator.builds, state))
+            if index is not None:
+                group.create_task(
+                    coordinator.notifier.run_passes(index, cluster.directory / WEBHOOK_FILE_NAME)
+                )
 
 
 class Coordinator:
@@ -118,6 +131,7 @@ class Coordinator:
             state.frontier,
         )
         self.scheduler = Scheduler(self.log, state, coordinators)
+        self.notifier = Notifier(self.log, state, coordinators)
         self.estimator = TimeEstimator(state)
         self.builds = BuildCache(directory / "builds", nodes)
         self._token_checker = TokenChecker(self.log, state, signer)
@@ -145,6 +159,7 @@ class Coordinator:
             Route("GET", "/v1/campaigns/{campaign}", READERS, self._get_campaign),
             Route("GET", "/v1/campaigns/{campaign}/reports", READERS, self._list_reports),
             Route("GET", "/v1/campaigns/{campaign}/coverage", READERS, self._get_coverage),
+            Route("GET", "/v1/events", READERS, self.notifier.reader.list_events),
             Route("GET", "/v1/reports/{report}", READERS, self._get_report),
             Route("GET", "/v1/findings", READERS, self._list_findings),
             Route("GET", "/v1/findings/{finding}", READERS, self._get_finding),
@@ -158,6 +173,7 @@ class Coordinator:
             Route("POST", "/v1/campaigns/{campaign}/scenarios", ADMINS, self._submit_scenarios),
             Route("POST", "/v1/prune", ADMINS, partial(pruning.prune_log, self.log, self.state)),
             Route("POST", "/v1/decisions", ADMINS, self._make_decision),
+            self.notifier.get_route(),
             *self._work.get_routes(),
             *self._checks.get_routes(),
             *create_recording_routes(self.builds),
@@ -233,7 +249,9 @@ class Coordinator:
         report = access.restrict_report(
             await self.log.read_payload(added.report, Report), call.identity.client
         )
-        return api.ReportDetail(added.id, report, self.state.builds[added.build_set].build_set)
+        return api.ReportDetail(
+            added.id, report, self.state.builds[added.build_set].build_set, self.state.get_ticket(added.id)
+        )
 
     async def _read_finding_query(self, call: Call) -> tuple[_FindingQuery, CampaignState | None]:
         query = call.read_query(_FindingQuery)

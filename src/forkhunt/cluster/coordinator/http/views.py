@@ -179,6 +179,7 @@ def describe_finding(
         stake_share=cause.stake_share,
         is_tie=cause.blame == "undecided",
         campaign_hit_count=builds.hits.get(finding, 0) if campaign else None,
+        ticket=state.get_ticket(finding),
     )
 
 
@@ -227,7 +228,12 @@ def _summarize_reports(
         form = builds.report_forms.get(report.id)
         locations = form.cause.locations if form and form.cause else ()
         fields = report.id, report.kind, report.key, name, message, is_blocking, links.get(report.id)
-        yield report, ReportSummary(*fields, locations, suspects, report.id in waivers)
+        yield (
+            report,
+            ReportSummary(
+                *fields, locations, suspects, report.id in waivers, ticket=state.get_ticket(report.id)
+            ),
+        )
 
 
 def list_earlier_reports(
@@ -254,6 +260,7 @@ def list_earlier_reports(
                 origin.minimized_messages.get(item) or report.message,
                 status,
                 (access.RESTRICTED_MESSAGE,) if client and reasons else tuple(reasons),
+                state.get_ticket(item),
             )
 
 

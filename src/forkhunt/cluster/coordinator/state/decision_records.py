@@ -45,6 +45,8 @@ def apply_decision(state: CoordinatorState, added: Decision) -> None:
             state.fixes.closure_keys.setdefault(decision.subject, set()).add(key)
         case Decision(action="blame"):
             _declare_culprit(state, added)
+        case Decision(action="link"):
+            _keep_latest(state.tickets, added)
 
 
 def _rank_copy(decision: Decision) -> tuple[object, ...]:
@@ -58,14 +60,18 @@ def _rank_copy(decision: Decision) -> tuple[object, ...]:
     )
 
 
-def _declare_culprit(state: CoordinatorState, decision: Decision) -> None:
-    """The latest declaration counts. Of concurrent ones, that with the highest id does."""
-    declarations = state.fixes.culprit_declarations
-    declarations[decision.subject] = max(
+def _keep_latest(by_subject: dict[str, Decision], decision: Decision) -> None:
+    """Of concurrent decisions, that with the highest id counts."""
+    by_subject[decision.subject] = max(
         decision,
-        declarations.get(decision.subject, decision),
-        key=lambda item: (item.sequence_number, item.id, item.target, _rank_copy(item)),
+        by_subject.get(decision.subject, decision),
+        key=lambda item: (item.sequence_number, item.id, item.target or "", _rank_copy(item)),
     )
+
+
+def _declare_culprit(state: CoordinatorState, decision: Decision) -> None:
+    _keep_latest(state.fixes.culprit_declarations, decision)
+    state.hints.changed_item_ids.add(decision.subject)
     rechecks.update_rechecks(state, state.builds.values(), [decision.subject])
     state.report_cache.clear()
 

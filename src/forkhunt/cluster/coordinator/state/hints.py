@@ -55,6 +55,8 @@ class SchedulingHints(Struct):
     grace_seconds: dict[str, float] = {}
     # The build sets with a saved form whose merges this coordinator has yet to look for.
     ungrouped_ids: set[str] = set()
+    # The findings and reports with a new occurrence or culprit, for which an event can be due.
+    changed_item_ids: set[str] = set()
     # By build set: the result of `list_full_classes`, and what it depends on.
     full_classes: dict[str, tuple[object, tuple[str, ...]]] = {}
     # By `HitsKept.id`, oldest first: the lowest position of its payload.

@@ -61,6 +61,9 @@ def apply_record(state: CoordinatorState, position: Position, record: records.Lo
     if isinstance(record, CheckRecord):
         apply_check_record(state.checks, position, record)
         return
+    if isinstance(record, records.EventAdded):
+        state.events.add_event(position, record)
+        return
     all_builds = list(_list_changed_builds(state, record))
     for builds in all_builds:
         retirement.unpack_builds(state, builds)
@@ -167,6 +170,7 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
                 state.hints.usage.remove_queue(Queue(record.occurrence.build_set))
             findings.save_occurrence(state, record)
             state.hints.ungrouped_ids.add(record.occurrence.build_set)
+            state.hints.changed_item_ids.add(record.occurrence.finding)
         case records.CauseAdded(cause=cause):
             _extend_feed(state, record.build_set, position, KnownCause(cause.signature, cause))
         case records.RegressionAdded(scenario=scenario):
@@ -191,6 +195,8 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             _announce_report(state, position, state.builds[record.build_set].reports[record.id], record.form)
         case records.DecisionMade(decision=decision):
             apply_decision(state, decision)
+        case records.WebhookAdvanced():
+            state.events.advance_webhook(record)
         case records.BackupRestored():
             state.restores[record.id] = record
             state.restore_lengths[stream] = position[1] + 1

@@ -13,6 +13,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.activity import ActivityIndex, CampaignIndex
 from forkhunt.cluster.coordinator.state.checks import CheckTable
 from forkhunt.cluster.coordinator.state.coverage import CoverageHistory
+from forkhunt.cluster.coordinator.state.events import EventLog
 from forkhunt.cluster.coordinator.state.fix_state import FixIndex, LegacyRecheck, Recheck
 from forkhunt.cluster.coordinator.state.hints import SchedulingHints
 from forkhunt.cluster.coordinator.state.seeds import IntervalSet, ScenarioCounter
@@ -340,6 +341,9 @@ class CoordinatorState(Struct, dict=True):
     stored_campaign_ids: dict[str, str] = {}
     # By stream: the sum of `TaskCompleted.work_seconds` without reruns and audits (migrations.py).
     work_seconds: dict[int, float] = {}
+    events: EventLog = field(default_factory=EventLog)
+    # By the id of a finding or a report: its latest link.
+    tickets: dict[str, Decision] = {}
 
     @cached_property
     def hints(self) -> SchedulingHints:
@@ -397,6 +401,10 @@ class CoordinatorState(Struct, dict=True):
         if (campaign_id := self.resolve_campaign_id(campaign_id)) not in self.campaigns:
             raise RequestError(404, f"campaign {campaign_id!r} does not exist")
         return self.campaigns[campaign_id]
+
+    def get_ticket(self, item: str) -> str | None:
+        """Return the URL of the ticket of a finding or a report."""
+        return self.tickets[item].target if item in self.tickets else None
 
     def get_equivalent_builds(self, build_set: str) -> list[BuildState]:
         """Return the build sets with the digests of `build_set`, under any client names."""

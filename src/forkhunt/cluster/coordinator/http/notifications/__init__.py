@@ -1,0 +1,1 @@
+"""Announces events, and delivers them to readers and webhooks (docs/events.md)."""
