@@ -13,7 +13,7 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.requests import Request
-from forkhunt.model.scenario import Crash, Match, Partition, Scenario, Submit, add_rules
+from forkhunt.model.scenario import Crash, Match, Partition, Scenario, Skew, Submit, add_rules
 from forkhunt.model.scenario_codec import decode_scenario, format_scenario
 from forkhunt.simulator.simulator import create_simulator
 
@@ -82,16 +82,58 @@ def test_write_is_read_only_after_the_node_has_caught_up(store, lag, check_count
     assert (result.violations, len(list_events(result, "check.put"))) == ((), check_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct cluster with no leader reads alike")
 def test_lost_write_is_reported_if_the_cluster_accepts_no_more_writes(store):
+    store.write_campaign("-halt-writes")
+    assert store.run(send_request("put"), POWER_LOSS).violations == ()
     store.write_campaign("-no-sync", "-halt-writes")
-    assert store.run(send_request("put"), POWER_LOSS).violations
+    [violation] = store.run(send_request("put"), POWER_LOSS).violations
+    assert "Every node lacks it" in violation.detail
+
+
+@pytest.mark.parametrize(
+    ("recovery", "keys", "rules"),
+    [
+        ("40s", "", ()),
+        ("1h", "allow_stalls = true\n", ()),
+        ("1h", "", (Skew(at=Match(time_ms=200), nodes=(0,), offset_ms=-50),)),
+        ("100s", "", (Partition(at=Match(event="request.create"), nodes=(0,), duration_ms=100_000),)),
+    ],
+    ids=["slow recovery", "allowed stall", "wrong clock", "fault during the check"],
+)
+def test_write_that_a_cluster_without_a_leader_lacks_is_no_loss(store, recovery, keys, rules):
+    store.write_campaign("-halt-writes", f"-recovery={recovery}", replace=("[daemon]\n", f"[daemon]\n{keys}"))
+    result = store.run(send_request("put"), POWER_LOSS, *rules)
+    assert (result.violations, len(result.fired_rules)) == ((), 2 + len(rules))
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        send_request("put", 20, options="fail&delay=1h"),
+        send_request("put", 200, options="fail&delay=1h"),
+        send_request("put", 150, options="delay=1h"),
+        send_request("put", 50, options="delay=100ms"),
+    ],
+    ids=["failed earlier", "failed later", "unanswered", "concurrent"],
+)
+def test_loss_is_reported_if_no_other_request_on_the_key_shows_either(store, other):
+    assert store.run(send_request("put"), other, POWER_LOSS).violations == ()
+    store.write_campaign("-no-sync")
+    [violation] = store.run(send_request("put"), other, POWER_LOSS).violations
+    assert "key='k0'" in violation.detail
+
+
+def test_unanswered_request_without_a_check_excuses_a_loss(store):
+    store.write_campaign(replace=('"PUT", path = "/$key",', '"PUT", path = "/$key?fail",'))
+    result = store.run(send_request("put"), send_request("delete", 200))
+    assert list_events(result, "error.delete")
+    assert result.violations == ()
 
 
 def test_request_during_the_check_excuses_a_loss(store):
-    store.write_campaign("-read-lag=1s")
-    late = Submit(at=Match(event="request.create"), transaction=Request("delete"))
-    result = store.run(send_request("put"), late)
+    store.write_campaign(replace=('80, path = "/$key" }', '80, path = "/$key?delay=50ms" }'))
+    late = Submit(at=Match(event="check.create"), transaction=Request("delete"))
+    result = store.run(send_request("create", 50), send_request("put"), late)
     assert list_events(result, "check.put")[0][1].startswith("lost")
     assert result.violations == ()
 
@@ -107,16 +149,26 @@ def test_marker_does_not_overwrite_the_only_lost_write(store):
     assert "key='k0'" in violation.detail
 
 
-def test_marker_overwrites_the_least_popular_key_if_all_have_a_write(store):
+@pytest.mark.parametrize("lost_indexes", [{0}, {3}, {0, 1, 2, 3}], ids=str)
+def test_marker_hides_no_loss_if_all_keys_have_a_write(store, lost_indexes):
     write_campaign_with_put_as_marker(store)
-    rules = [send_request("put", 500 if index else 100, key=f"k{index}") for index in range(4)]
+    rules = [send_request("put", 100 if n in lost_indexes else 500, key=f"k{n}") for n in range(4)]
     [violation] = store.run(*rules, POWER_LOSS).violations
-    assert "key='k0'" in violation.detail
+    assert any(f"key='k{index}'" in violation.detail for index in lost_indexes)
+    assert store.run(*rules).violations == ()
+
+
+@pytest.mark.parametrize(("argument", "count"), [("-no-sync", 1), ("-read-lag=5s", 0), ("-read-lag=1h", 0)])
+def test_marker_hides_no_loss_of_the_only_key(store, argument, count):
+    path = store.write_campaign(argument, replace=('keys = ["$value"]', 'keys = ["$value"]\nmay_fail = true'))
+    path.write_text(path.read_text().replace("count = 4", "count = 1"))
+    assert len(store.run(send_request("put"), *[POWER_LOSS] * count).violations) == count
 
 
 def test_marker_that_overwrites_an_earlier_write_does_not_end_the_check(store):
     write_campaign_with_put_as_marker(store)
     rules = [send_request("put", 100 - 10 * index, key=f"k{index}") for index in range(4)]
+    rules.append(send_request("put", 500, key="k3"))
     [violation] = store.run(*rules, POWER_LOSS).violations
     assert "key='k2'" in violation.detail
 

@@ -117,18 +117,6 @@ def test_split_rounds_block_without_a_faulty_node():
 
 
 @pytest.mark.parametrize(
-    ("command", "expected"),
-    [(commands.Propose(), False), (commands.Change(0, "absent"), True), (commands.Joint(), True)],
-)
-def test_raft_allows_a_stall_only_after_a_change_of_membership(command, expected):
-    scenario = structs.replace(SCENARIO, protocol="raft", byzantine=(), rules=(Submit(transaction=command),))
-    state, protocol = StalledState({0: 1, 1: 2}, {0: 1, 1: 1}, (1,) * 4), load_protocol("raft")
-    assert protocol.is_stall_allowed(scenario, state) == expected
-    # These nodes agree on the membership.
-    assert not protocol.is_stall_allowed(scenario, state._replace(heights={0: 2, 1: 2}))
-
-
-@pytest.mark.parametrize(
     "command", [commands.Propose(), commands.Change(0, "absent")], ids=["proposal", "change"]
 )
 def test_shared_halt_of_raft_after_two_commands_blocks(monkeypatch, command):
@@ -150,7 +138,6 @@ def test_shared_halt_of_raft_after_two_commands_blocks(monkeypatch, command):
     assert list_blocking_clients(run_step, protocol="raft", byzantine=(), rules=rules) == ("a", "b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="correct libraries can halt in these states")
 @pytest.mark.parametrize("condition", ["crash", "unequal_heights"])
 def test_shared_halt_of_raft_after_a_change_blocks_with_a_crash_or_unequal_heights(monkeypatch, condition):
     monkeypatch.setattr(type(load_protocol("raft")), "find_violations", lambda *_: ())

@@ -4,7 +4,7 @@ import typing
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from random import Random
-from types import UnionType
+from types import MappingProxyType, UnionType
 from typing import Any, Final, Generic, NamedTuple, TypeVar, cast
 
 from msgspec import structs
@@ -115,12 +115,16 @@ class StalledState(NamedTuple):
 
     `weights` has the voting power of every node at the height after the highest of `heights`.
     The messages that rules injected at that height can affect at most `injected_round_count` rounds.
+    `applied_heights` has the height that each node reported last, which a crash can have lowered.
+    `values` has the value of each height that some node has reported.
     """
 
     heights: Mapping[int, int]
     rounds: Mapping[int, int]
     weights: Sequence[int]
     injected_round_count: int = 0
+    applied_heights: Mapping[int, int] = MappingProxyType({})
+    values: Mapping[int, bytes] = MappingProxyType({})
 
 
 class Wire(ABC):

@@ -200,18 +200,21 @@ def find_marker_template(
 
 def create_marker(
     templates: Mapping[str, RequestTemplate], variables: Mapping[str, Variable], others: Collection[Request]
-) -> Request | None:
-    """Return the request of a marker. It avoids the keys of `others`, whose loss an overwrite would hide."""
+) -> tuple[Request, bool] | None:
+    """Return the request of a marker, and whether it avoids the keys of `others`, which it would replace."""
     if (name := find_marker_template(templates, variables)) is None:
         return None
     key_texts = [text for used in (*templates[name].before, name) for text in templates[used].keys or ()]
     values: dict[str, str | int] = {}
-    for key in select_used_names(key_texts, variables):
+    keys = select_used_names(key_texts, variables)
+    is_disjoint = not others or any(variables[key].unique for key in keys)
+    for key in keys:
         variable = variables[key]
         used_values = {other.variables.get(key, variable.get_default()) for other in others}
         # If all are in use, the last one remains. Of a prefix's keys, it is the least popular.
         for value in variable.iterate_values():
             values[key] = value
             if value not in used_values:
+                is_disjoint = True
                 break
-    return Request(name, values)
+    return Request(name, values), is_disjoint

@@ -9,10 +9,10 @@ from forkhunt.model.events import FINAL_QUERY_INPUT, QUERY_END_EVENT, QUERY_STAR
 from forkhunt.runtimes.compilation import compile_entry
 from forkhunt.simulator.events import append_to_node, pack_header, store_record
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
+from forkhunt.simulator.lost_writes import get_quiet_time
 from forkhunt.simulator.memory import STATES_TYPE, KernelMemory, Table, get_address
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.state import (
-    DUPLICATE,
     FINISHED,
     INPUT,
     NONE,
@@ -100,12 +100,9 @@ def _find_unanswered_heights(run: Run) -> dict[tuple[int, int], int]:
 
 def _get_retry_deadline(memory: KernelMemory) -> int:
     """Return the kernel's stall timeout after the last fault and the last answer."""
-    rows = memory.rows[: memory["row_count"]]
-    rows = rows[rows["end_time"] != NONE]
-    quiet_time = (rows["end_time"] + rows["amount"] * (rows["action"] <= DUPLICATE)).max(initial=0)
     progress_time = _select_events(memory, QUERY_END_EVENT)["time"].max(initial=0)
     delay_ms = memory["latency_ms"] + memory["jitter_ms"] + memory["batch_ms"]
-    return int(max(quiet_time, progress_time) + STALL_TIMEOUT_MS + 10 * delay_ms)
+    return int(max(get_quiet_time(memory), progress_time) + STALL_TIMEOUT_MS + 10 * delay_ms)
 
 
 def _retry_unanswered_heights(run: Run, advance: Callable[[], int]) -> int | None:

@@ -13,6 +13,7 @@ from forkhunt.model import abi
 from forkhunt.model.protocol import OTHER_DECISION, StalledState
 from forkhunt.model.scenario import MAX_UINT64
 from forkhunt.model.segment import RESULTS_SEPARATOR
+from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator import state
 from forkhunt.simulator.daemon_events import (
     read_accepting_nodes,
@@ -22,7 +23,7 @@ from forkhunt.simulator.daemon_events import (
 )
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
-from forkhunt.simulator.lost_writes import find_lost_write
+from forkhunt.simulator.lost_writes import find_lost_write, select_members
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.oracle import FaultModel, Finalization, Judgement, Wipe, judge_finalizations
 from forkhunt.simulator.rejected_blocks import find_rejected_block
@@ -215,7 +216,7 @@ def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | 
     memory, protocol = run.memory, run.protocol
     if memory["any_conflict_height"] < state.HEIGHT_CAPACITY or not heights:
         return None
-    reports = (report for _, report in _list_finalizations(run, memory["highest_any_height"] + 1))
+    reports = [report for _, report in _list_finalizations(run, memory["highest_any_height"] + 1)]
     changes = {0: tuple(protocol.get_initial_weights(run.scenario))}
     changes |= {report.height: report.weights for report in reports if report.weights}
     for weights in set(changes.values()):
@@ -227,7 +228,26 @@ def _read_stalled_state(run: Run, heights: Mapping[int, int]) -> StalledState | 
     if protocol.has_connections:
         rounds |= _read_vote_rounds(run, heights)
     weights = changes[max(key for key in changes if key <= highest_height)]
-    return StalledState(heights, rounds, weights, _count_injected_rounds(run, highest_height + 1))
+    records = memory.get_records()
+    finalizations = records[(records["kind"] == abi.FINALIZE) & np.isin(records["node"], [*heights])]
+    return StalledState(
+        heights,
+        rounds,
+        weights,
+        _count_injected_rounds(run, highest_height + 1),
+        applied_heights=dict(finalizations[["node", "height"]].tolist()),
+        values={report.height: report.value for report in reports},
+    )
+
+
+def must_recover(run: Run) -> bool:
+    """Test whether the daemons of `run` would get a blocking report if they stayed without a leader."""
+    descriptions = (get_description(run.runtimes[name]) for name in run.client_names)
+    if run.faulty_nodes or any(item and item.allow_stalls for item in descriptions):
+        return False
+    heights = {node: run.memory.nodes["finalized_height"].item(node) for node in select_members(run)}
+    stalled = _read_stalled_state(run, heights)
+    return stalled is not None and not run.protocol.is_stall_allowed(run.scenario, stalled)
 
 
 def _has_pending_restart(run: Run, nodes: Collection[int]) -> bool:
@@ -267,7 +287,8 @@ def summarize_run(run: Run, reason: int) -> RunResult:
     fork_heights = [fork.height for fork in (*judgement.divergences, *judgement.over_budget_forks)]
     log = KernelStepLog(run, fork_heights + [report.height for report in judgement.contradictions])
     # A fork loses the writes of one side, and its finding says more.
-    lost_writes = find_lost_write(run) if run.protocol.has_connections and not judgement.divergences else []
+    has_checks = run.protocol.has_connections and not judgement.divergences
+    lost_writes = find_lost_write(run, must_recover) if has_checks else []
     block_violations = run.protocol.judge_blocks(log, rejections) if run.protocol.has_connections else ()
     violations = (*run.protocol.find_violations(run.scenario, log), *lost_writes, *block_violations)
     is_undecided = run.protocol.has_connections and not violations

@@ -1,13 +1,11 @@
 """Decodes messages and commands for `forkhunt explain` and traces."""
 
 from collections import Counter
-from collections.abc import Iterator
 from functools import cached_property
 from typing import Final
 
 from forkhunt.model.formatter import Formatter, format_payload
 from forkhunt.protocols.raft import commands, wire
-from forkhunt.simulator.memory import get_address
 from forkhunt.simulator.state import NONE
 
 _SCALAR_NAMES: Final = {
@@ -25,7 +23,7 @@ class RaftFormatter(Formatter):
 
     def format_message(self, sender: int, data: bytes) -> str:
         name = super().format_message(sender, data)
-        fields = list(_read_fields(data))
+        fields = [(number, value) for number, value, _ in wire.iterate_fields(data[wire.ENVELOPE_SIZE :])]
         if any(number == NONE for number, _ in fields):
             return f"malformed {name}"
         parts = [
@@ -44,11 +42,3 @@ class RaftFormatter(Formatter):
     def _commands(self) -> dict[bytes, str]:
         texts = [format_payload(rule.transaction) for _, rule in commands.list_submit_rules(self.scenario)]
         return dict(zip(self.protocol.encode_transactions(self.scenario), texts, strict=True))
-
-
-def _read_fields(data: bytes) -> Iterator[tuple[int, int]]:
-    """Yield the number of each top-level field of the message `data`, with its value or its length."""
-    address, end = get_address(data) + wire.ENVELOPE_SIZE, get_address(data) + len(data)
-    while address < end:
-        number, value, address = wire.read_field(address, end)
-        yield number, value

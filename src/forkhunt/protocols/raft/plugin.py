@@ -7,11 +7,12 @@ from random import Random
 from msgspec import structs
 
 from forkhunt.model.protocol import HeaderLayout, History, PayloadFeatures, Protocol, StalledState
-from forkhunt.model.scenario import Crash, Scenario, Submit, replace_rule
+from forkhunt.model.scenario import Scenario, Submit, replace_rule
 from forkhunt.model.violation import StepLog, Violation
 from forkhunt.protocols.raft import commands, genesis, monitor, safety_rules, wire
 from forkhunt.protocols.raft.episodes import Episode
 from forkhunt.protocols.raft.formatter import RaftFormatter
+from forkhunt.protocols.raft.liveness import can_membership_halt
 
 
 class Raft(Protocol):
@@ -58,15 +59,9 @@ class Raft(Protocol):
         # Election timeouts do not grow, so a slow network can prevent every election.
         if scenario.network.max_delay_ms > genesis.TICK_MS:
             return True
-        # A node uses a membership once it has applied it, so nodes that differ in that can lack an electable
-        # voter. With equal applied entries, the voter with the most recent log can win. A crash can undo
-        # the commit index, which is not synced, and with it a change that `state.heights` still counts.
-        if len(set(state.heights.values())) == 1 and not any(
-            isinstance(rule, Crash) for rule in scenario.rules
-        ):
-            return False
         submitted = (rule.transaction for _, rule in commands.list_submit_rules(scenario))
-        return any(isinstance(command, commands.Change | commands.Joint) for command in submitted)
+        has_change = any(isinstance(command, commands.Change | commands.Joint) for command in submitted)
+        return has_change and can_membership_halt(scenario, state)
 
     def has_forged_signature(self, scenario: Scenario, history: History, data: bytes) -> bool:
         # Raft trusts its peers, so only a message that fails the checksum is within its fault model.

@@ -1,9 +1,11 @@
 """Reads the protobuf fields of a message, in compiled code (spec/raft-adapter.md)."""
 
+from collections.abc import Iterator
 from typing import Final
 
 from forkhunt.runtimes.compilation import compile_entry, compile_function
 from forkhunt.runtimes.pointers import load_uint8
+from forkhunt.simulator.memory import get_address
 from forkhunt.simulator.state import HEIGHT_CAPACITY, NONE, StoredRecord
 
 # The `MessageType` codes that go.etcd.io/raft and the `raft` crate share.
@@ -43,6 +45,14 @@ def read_field(address: int, end: int) -> tuple[int, int, int]:
     if value != NONE and tag & 7 == _LENGTH_DELIMITED and value <= end - address:
         return tag >> 3, value, address + value
     return NONE, 0, end
+
+
+def iterate_fields(data: bytes) -> Iterator[tuple[int, int, int]]:
+    """Yield the number of each top-level field of `data`, its value or length, and the offset after it."""
+    start = address = get_address(data)
+    while address < start + len(data):
+        number, value, address = read_field(address, start + len(data))
+        yield number, value, address - start
 
 
 @compile_function

@@ -8,6 +8,7 @@ from hashlib import sha256
 from typing import Final, NamedTuple, TypeVar
 
 import msgspec
+from msgspec import structs
 
 from forkhunt.model import abi
 from forkhunt.model.daemon import Launch
@@ -207,20 +208,28 @@ class Workload:
         except (KeyError, ValueError, TimeoutError) as error:
             return _describe_error(error)
         shown = " ".join(f"{item}={_format_value(values[item])}" for item in settings if item in values)
-        self._add_note(Sent(request_id, keys))
+        # Until the reply, the template's own captures have the values of another request.
+        needs_reply = select_used_names(list_check_texts(self._templates, name), template.captures)
+        read_back = b"" if needs_reply else self._encode_check(request_id, name, values)
+        self._add_note(Sent(request_id, Request(name, dict(settings)), keys, read_back))
         self._add_request_event(REQUEST_PREFIX + name, shown)
         reply = yield from self._wait_for_reply(task, name, values, end_ns)
         if not reply.is_success:
             if template.rejected and reply.body and re.search(template.rejected.encode(), reply.body):
                 self._add_note(Rejected(request_id))
             return reply.summary
-        names = select_used_names(list_check_texts(self._templates, name), values.maps[0])
-        read_back = encode_read_back(ReadBack(request_id, name, {item: values[item] for item in names}))
-        has_check = template.check is not None and len(read_back) <= abi.PAYLOAD_CAPACITY
-        self._add_note(Acknowledged(request_id, name, shown, read_back if has_check else b""))
+        self._add_note(Acknowledged(request_id, name, shown, self._encode_check(request_id, name, values)))
         self._add_event(ACCEPTANCE_EVENT)
         self._add_request_event(REPLY_PREFIX + name, reply.summary)
         return None
+
+    def _encode_check(self, request_id: str, name: str, values: Values) -> bytes:
+        """Return the input that reads a request back. It is empty without a check, or if it is too large."""
+        if self._templates[name].check is None:
+            return b""
+        names = select_used_names(list_check_texts(self._templates, name), values.maps[0])
+        read_back = encode_read_back(ReadBack(request_id, name, {item: values[item] for item in names}))
+        return read_back if len(read_back) <= abi.PAYLOAD_CAPACITY else b""
 
     def _start_call(self, task: _Task, name: str, values: Values) -> Routine[int]:
         """Send template `name` as soon as the node can take it. Return the time of its timeout."""
@@ -259,20 +268,30 @@ class Workload:
         return _Reply(True, body, summary)
 
     def _finish_requests(self, task: _Task, read_backs: list[ReadBack]) -> Routine[None]:
-        """The first of `read_backs` is the marker: a write that started after the others had succeeded."""
         while self._pending_count:
             yield self._scheduler.get_time() + _RETRY_INTERVAL_NS
-        if read_backs and (yield from self._wait_for_marker(task, read_backs[0])):
-            for write in read_backs[1:]:
-                if (checked := (yield from self._read_write(task, write))).outcome == "lost":
-                    yield self._scheduler.get_time() + _CONFIRMATION_DELAY_NS
-                    if not (yield from self._wait_for_marker(task, read_backs[0])):
-                        break
-                    checked = yield from self._read_write(task, write)
-                self._add_check(write, checked)
-                if checked.outcome == "lost":
-                    break
+        if read_backs and read_backs[0].is_marker:
+            yield from self._read_after_marker(task, read_backs[0], read_backs[1:])
+        else:
+            for write in read_backs:
+                checked = yield from self._read_alternatives(task, write)
+                is_missing = checked.outcome == "lost"
+                self._add_check(write, structs.replace(checked, outcome="missing") if is_missing else checked)
         self._add_event(REQUESTS_END_EVENT)
+
+    def _read_after_marker(self, task: _Task, marker: ReadBack, writes: list[ReadBack]) -> Routine[None]:
+        """Read `writes` up to the first loss. `marker` started after they had succeeded."""
+        if not (yield from self._wait_for_marker(task, marker)):
+            return
+        for write in writes:
+            if (checked := (yield from self._read_alternatives(task, write))).outcome == "lost":
+                yield self._scheduler.get_time() + _CONFIRMATION_DELAY_NS
+                if not (yield from self._wait_for_marker(task, marker)):
+                    return
+                checked = yield from self._read_alternatives(task, write)
+            self._add_check(write, checked)
+            if checked.outcome == "lost":
+                return
 
     def _add_check(self, write: ReadBack, checked: Checked) -> None:
         self._add_note(checked)
@@ -289,6 +308,14 @@ class Workload:
             yield self._scheduler.get_time() + _RETRY_INTERVAL_NS
         self._add_note(checked)
         return True
+
+    def _read_alternatives(self, task: _Task, write: ReadBack) -> Routine[Checked]:
+        """Return "lost" only if this node shows neither `write` nor a request that can have replaced it."""
+        checked = yield from self._read_write(task, write)
+        for alternative in write.alternatives if checked.outcome == "lost" else ():
+            if (other := (yield from self._read_write(task, alternative))).outcome != "lost":
+                return Checked(write.request_id, other.outcome, other.reply)
+        return structs.replace(checked, alternative_ids=tuple(item.request_id for item in write.alternatives))
 
     def _read_write(self, task: _Task, write: ReadBack) -> Routine[Checked]:
         """Return what this node's reply says about `write`."""
