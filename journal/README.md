@@ -86,6 +86,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [What remains of the wrong answers known at 7df98ba](decisions/state-of-the-known-bugs.md) |
 | 2027-01-10 | [Where a campaign's time goes on a real fleet](decisions/where-the-time-goes.md) |
 | 2027-01-10 | [Where the CPU time of daemons goes](decisions/daemon-profile.md) |
+| 2027-01-10 | [Which Raft halts are allowed after a change of membership](decisions/raft-halts.md) |
 
 ## Independent checks
 
@@ -323,6 +324,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Closures and fixes that gave a wrong `clean`](bugs/closures-that-gave-a-wrong-clean.md) |
 | 2027-01-10 | [Concurrent campaigns starved the downloads of builds](bugs/source-polls-starved-downloads.md) |
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |
+| 2027-01-10 | [Errors that depend on the host were forgotten](bugs/host-errors.md) |
 | 2027-01-10 | [Every verdict waited for minimizations that had the smallest share](bugs/minimizations-in-a-small-share.md) |
 | 2027-01-10 | [Explanations that marked the wrong step](bugs/explanations-of-the-wrong-step.md) |
 | 2027-01-10 | [Five more ways to a wrong `clean` or `fixed`](bugs/wrong-answers-that-remain.md) |
@@ -341,4 +343,5 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The sync of a range made the whole file durable](bugs/range-syncs.md) |
 | 2027-01-10 | [The timer slack of NATS erased its jitter](bugs/timer-slack-erased-jitter.md) |
 | 2027-01-10 | [The waiver of a failure covered another bug in the same code](bugs/waiver-of-a-failure-covered-another.md) |
+| 2027-01-10 | [Three kinds of lost write passed](bugs/lost-writes-without-a-marker.md) |
 | 2027-01-10 | [Two gaps around the index of active work](bugs/gaps-in-the-activity-index.md) |

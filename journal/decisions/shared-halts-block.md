@@ -51,8 +51,7 @@ limits the scenario finished with 5 of 5 seeds, and with 8 trailing entries with
 
 ## What remains
 
-A shared Raft halt after a membership command does not block if it has a crash or unequal heights. Nor does a livelock that needs a fault which fails every reachable round.
-Correct builds have both.
+A livelock does not block if it needs a fault which fails every reachable round. Correct builds have that too. [raft-halts.md](raft-halts.md) replaces the rule for Raft.
 
 ## Tests
 

@@ -14,6 +14,7 @@ from forkhunt.files.native.archive import pack_executable
 from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.runtimes.native.errors import UnsupportedError
 
 SOURCES = Path(__file__).with_name("fixes")
 LOG_DESCRIPTION = """\
@@ -312,7 +313,9 @@ def verify_rare_bug(load_daemons, macros):
     return verify_first_hit(old, new, [scenario])
 
 
-def test_variant_with_an_error_holds_the_fix(load_daemons):
+@pytest.mark.parametrize("is_portable", [True, False])
+def test_variant_with_an_error_holds_the_fix(load_daemons, monkeypatch, is_portable):
+    monkeypatch.setattr(UnsupportedError, "is_portable", is_portable)
     result = verify_rare_bug(load_daemons, "FORKS_FOR_OTHER_IDS")
     assert "step_error" in result.codes
     result.assert_needs_one_closure(*result.codes)

@@ -130,6 +130,14 @@ def test_unanswered_request_without_a_check_excuses_a_loss(store):
     assert result.violations == ()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the delete can have taken effect")
+def test_loss_is_reported_beside_a_failed_request_without_a_check(store):
+    store.write_campaign(
+        "-no-sync", replace=('"PUT", path = "/$key",', '"PUT", path = "/$key?fail&delay=1h",')
+    )
+    assert store.run(send_request("put"), send_request("delete", 200), POWER_LOSS).violations
+
+
 def test_request_during_the_check_excuses_a_loss(store):
     store.write_campaign(replace=('80, path = "/$key" }', '80, path = "/$key?delay=50ms" }'))
     late = Submit(at=Match(event="check.create"), transaction=Request("delete"))

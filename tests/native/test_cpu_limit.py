@@ -9,6 +9,8 @@ from msgspec import structs
 
 from forkhunt.cli.main import run_command
 from forkhunt.engine.local import LocalEngine
+from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.work import RerunRequest
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import HostLimitError
 from forkhunt.runtimes.native import process, sandbox
@@ -53,6 +55,14 @@ def test_slow_step_without_a_divergence_is_an_error_until_the_margin_applies(tmp
     with pytest.raises(HostLimitError, match=r"of this host's CPU time; raise it, or set daemon\.limits"):
         run_uniformly()
     assert CPU_LIMIT.run_with_margin(run_uniformly, lambda _: True).trace_digest == expected_digest
+
+
+def test_slow_host_does_not_hold_the_rerun_of_a_correct_build(tmp_path, slow_down_host):
+    run = run_daemon(tmp_path, 20 * process._CHECK_INTERVAL, "")
+    scenario = encode_scenario(structs.replace(run.scenario, clients=("b", "b")))
+    slow_down_host(1)
+    statistics = LocalEngine(run.simulator).rerun(RerunRequest((scenario,), run.simulator.digests)).statistics
+    assert (statistics.rejected_scenario_count, statistics.client_failure_count) == (0, 0)
 
 
 def test_finding_replays_on_a_slower_host(tmp_path, slow_down_host):

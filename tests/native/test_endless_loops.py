@@ -132,6 +132,17 @@ def test_scenario_of_an_error_is_kept_for_later_releases(tmp_path):
     assert rerun.statistics.rejected_scenario_count == 1
 
 
+def test_scenario_of_an_error_that_depends_on_the_host_is_kept_too(tmp_path):
+    run = run_daemon(tmp_path, "call skew")
+    engine, scenario = LocalEngine(run.simulator), encode_scenario(add_rules(run, SKEW))
+    with pytest.raises(ClockSkewError):
+        engine.run_scenarios([scenario], ())
+    assert engine.take_observations().hit_scenarios == (scenario,)
+    # The task fails, so another worker repeats it.
+    with pytest.raises(ClockSkewError):
+        engine.rerun(RerunRequest((scenario,), run.simulator.digests))
+
+
 @pytest.mark.slow
 def test_later_releases_in_a_cluster_rerun_the_scenario_of_an_error(tmp_path, capsys):
     def run_release(number, scenario_count, *, is_fixed=False):

@@ -25,7 +25,7 @@ def is_allowed(entries, applied_heights, *, rounds=None, **options):
         rules=tuple(Submit(transaction=entry) for entry in entries),
     )
     term = (2).to_bytes(8, "little")
-    values = {height: term + b"\0" for height in range(1, LAST_HEIGHT + 1)}
+    values = dict.fromkeys(range(1, LAST_HEIGHT + 1), term + b"\x00")
     values |= {height: term + encode_command(entry, scenario, "") for height, entry in enumerate(entries, 2)}
     heights = dict(enumerate(applied_heights))
     state = StalledState(heights, dict(enumerate(rounds or (0,) * count)), (1,) * count, 0, heights, values)
@@ -52,6 +52,11 @@ def is_allowed(entries, applied_heights, *, rounds=None, **options):
 )
 def test_halt_is_allowed_only_if_no_voter_may_be_electable(entries, applied_heights, expected):
     assert is_allowed(entries, applied_heights) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state has no node's last entry")
+def test_halt_is_forbidden_if_the_voter_that_missed_a_removal_has_the_longest_log():
+    assert not is_allowed([REMOVAL], (1, 2))
 
 
 def test_halt_is_allowed_if_removed_nodes_can_disrupt_every_election():

@@ -9,10 +9,12 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest
+from forkhunt.runtimes.interface import StepError
 from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.unit_result import UnitResultBuilder
 from forkhunt.triage.verification.binding import Binding, bind_scenario, list_bindings
+from forkhunt.triage.verification.host_limits import run_with_host_margin
 from forkhunt.triage.verification.lineage import Lineage
 from forkhunt.triage.verification.upgrades import UpgradeBinder
 
@@ -21,10 +23,15 @@ _logger = logging.getLogger(__name__)
 
 @contextmanager
 def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
-    """End the block if the plug-in rejects its scenario, and count that. The count forbids `clean`."""
+    """End the block if the plug-in rejects its scenario, and count that. The count forbids `clean`.
+
+    An error that depends on the host fails the task instead, so that another worker repeats it.
+    """
     try:
         yield
     except InputError as error:
+        if isinstance(error, StepError) and not error.is_portable:
+            raise
         builder.counts["rejected_scenario_count"] += 1
         _logger.warning("skipped a stored scenario that the plug-in rejects: %s", error)
 
@@ -64,7 +71,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
                 # other build's files.
                 is_covered = index and are_all_comparable(simulator) and not list_upgrades(variant)
                 if is_covered and not request.has_shadows:
-                    builder.add_run(variant, simulator.run(variant), is_unique=False)
+                    builder.add_run(*run_with_host_margin(simulator, variant), is_unique=False)
                 else:
-                    builder.add_rerun(variant, simulator.run(variant))
+                    builder.add_rerun(*run_with_host_margin(simulator, variant))
                 seen.add(variant)

@@ -18,7 +18,8 @@ from forkhunt.model.fixes import FixReason, get_recorded_run, list_recorded_runs
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.work import SearchOptions, VerifyRequest
 from forkhunt.observers.constants import load_dictionary
-from forkhunt.runtimes.interface import StepError
+from forkhunt.runtimes.cpu_limit import CPU_LIMIT
+from forkhunt.runtimes.interface import CatchUpError, StepError
 from forkhunt.runtimes.work_clock import WorkBudget, exclude_work
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -33,6 +34,7 @@ from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.exercise import OldHit, list_missed_inputs, observe_run
 from forkhunt.triage.verification.forms import FindingForm, Form, ReportForm
+from forkhunt.triage.verification.host_limits import run_with_host_margin
 from forkhunt.triage.verification.old_run import follows_old_run
 from forkhunt.triage.verification.problems import ProblemFilter
 from forkhunt.triage.verification.rerun import bind_all_roles
@@ -114,6 +116,11 @@ def _generate_small_scenario(random: Random, simulator: Simulator) -> Scenario:
 def _bind_cause(cause: Cause, binding: Binding) -> Cause:
     # Its classes are those of hits on other builds.
     return structs.replace(cause.rename_clients(binding), hit_classes=())
+
+
+def _describe_step_error(variant: Scenario) -> TrialResult:
+    """The bug can be what follows the error, or be its cause."""
+    return TrialResult((FixReason("step_error", (), (("seed", variant.seed),)),))
 
 
 class TrialRunner:
@@ -273,12 +280,9 @@ class TrialRunner:
         random = self._create_random(trial, simulator)
         variant = NeighborGenerator(random, simulator, self.list_parents(trial.form_index)).generate_variant()
         try:
-            result = simulator.run(variant)
-        except StepError as error:
-            if not error.is_portable:
-                raise
-            # The bug can be what follows the error, or be its cause.
-            return TrialResult((FixReason("step_error", (), (("seed", variant.seed),)),))
+            variant, result = run_with_host_margin(simulator, variant)
+        except StepError:
+            return _describe_step_error(variant)
         return TrialResult(tuple(self._filter.check_run(simulator, variant, result)))
 
     def _find_old_hit(self, trial: Trial) -> OldHit | None:
@@ -295,9 +299,17 @@ class TrialRunner:
 
     def _compare_builds(self, trial: Trial) -> TrialResult:
         """Each successor needs one cluster in which it faces the inputs of the old hit."""
-        assert self._filter is not None
         if (hit := self._find_old_hit(trial)) is None:
             return TrialResult()
+        try:
+            return CPU_LIMIT.run_with_margin(lambda: self._run_old_hit(trial, hit), lambda _: True)
+        except CatchUpError:
+            raise  # The description expects it, and the variant counts as no hit.
+        except StepError:
+            return _describe_step_error(hit.scenario)
+
+    def _run_old_hit(self, trial: Trial, hit: OldHit) -> TrialResult:
+        assert self._filter is not None
         form, protocol = self.forms[trial.form_index], self.comparison.simulator.protocol
         is_recorded = trial.kind == "recorded"
         old_run = observe_run(form.simulator, hit.scenario, has_outputs=True) if is_recorded else None
