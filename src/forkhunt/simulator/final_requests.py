@@ -62,7 +62,7 @@ class _WriteChecker:
     def _create_marker(self, node: int, avoided: Collection[Request]) -> tuple[Request, bool] | None:
         run = self._run
         description = get_description(run.runtimes[run.client_names[run.memory.nodes["client"][node]]])
-        return description and create_marker(description.requests, description.variables, avoided)
+        return create_marker(description.requests, description.variables, avoided) if description else None
 
     def _has_unused_key(self, node: int, avoided: Collection[Request]) -> bool:
         return (marker := self._create_marker(node, avoided)) is None or marker[1]
