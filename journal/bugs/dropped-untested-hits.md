@@ -39,7 +39,9 @@ No daemon was measured.
 | Keep all of them | The reruns grow with the campaign again. |
 | Keep 100,000 for each set of builds, and need a waiver beyond that | Chosen. It stores as many as 7df98ba did, and replaces its regeneration by one decision. |
 
-Only tied hits and minimized forms are still dropped without a reason in the verdict.
+At first, tied hits and minimized forms kept the small bounds, without a reason in the verdict. That was the same bug: a tie shows that a known cause explains the
+differences of the recorded run, and says nothing about the run that follows once that cause is fixed. They now count toward the 100,000 like all others. A second limit
+for tied hits alone was rejected, because it doubles the worst cost, and matters only after an omission that needs the waiver anyway.
 
 A set of builds writes one `HitsOmitted`, with its first omission. A record for each unit would change the subject with every result, so that no waiver held while the campaign ran.
 Only a unit writes it, and other tasks keep all such hits until then. Otherwise one recheck on blocked builds could end the `clean` of every release.

@@ -162,15 +162,15 @@ def test_untested_scenarios_of_a_frequent_bug_do_not_displace_a_later_one():
     assert releases.verify_release(1).verdict == "blocked"
 
 
-def test_tied_hits_are_bounded_and_need_no_waiver():
+def test_tied_hits_are_bounded_and_their_omission_needs_a_waiver(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_KEPT_HITS", 500)
     releases = Releases()
     releases.search_release(0, *(create_outcome(f"{unit}.", bug=1000) for unit in range(5)))
-    verdict = releases.verify_release(1)
+    verdict = releases.waive_omission(releases.verify_release(1))
     assert releases.count_classes() == {"bug": tuning.MAX_HITS_PER_CLASS}
     assert (verdict.verdict, verdict.dropped_hit_count) == ("clean", 5000 - tuning.MAX_HITS_PER_CLASS)
 
 
-@pytest.mark.xfail(strict=True, reason="tied hits beyond the bound of their class are not rerun")
 def test_tied_hit_beyond_the_bound_of_its_class_blocks_the_next_release():
     releases = Releases()
     releases.search_release(0, create_outcome(bug=tuning.MAX_HITS_PER_CLASS), create_outcome("last", bug=1))

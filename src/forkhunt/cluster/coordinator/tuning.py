@@ -160,7 +160,7 @@ MAX_HITS_PER_CLASS: Final = 1024
 MAX_HITS_PER_CAUSE: Final = 4096
 # Beyond those, each build set keeps this many of each class, until the class has twice its limit.
 RESERVED_HITS_PER_CLASS: Final = 32
-# Those bounds apply to hits that no experiment has tied to a cause only once a build set has kept this many.
+# Those bounds apply only once a build set has kept this many hits. Other build sets then need a waiver.
 MAX_KEPT_HITS: Final = 100_000
 # Once a campaign has this many hits, a small fleet too sends only some samples of each class.
 MAX_UNTHINNED_HITS: Final = 100_000

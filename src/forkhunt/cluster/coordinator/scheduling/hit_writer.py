@@ -28,7 +28,7 @@ FORM_CLASS: Final = "forms"
 
 
 class HitWriter:
-    """Writes the hits of `task`. Only tied hits and forms are left out without an effect on verdicts."""
+    """Writes the hits of `task`. None is left out unless its build set has a `HitsOmitted`."""
 
     def __init__(self, log: ReplicatedLog, state: CoordinatorState, task: Task):
         self._task = task
@@ -62,7 +62,6 @@ class HitWriter:
     def record_omissions(self) -> int:
         """Append the first omission of these builds. Return the number of the other unkept hits."""
         for report_kind, count in self._unkept_counts.items():
-            # A worker does not say which of its omitted hits were tied, so any of them can be ambiguous.
             is_due = count and not (self._has_omission(report_kind) or self._has_free_slot(report_kind))
             if is_due and isinstance(self._task, ExploreTask):
                 self._log.append_record(HitsOmitted(OmittedHits(self._task, {}, count), report_kind))
@@ -102,8 +101,6 @@ class HitWriter:
     def _has_room(self, signature: str, hit_class: str, report_kind: ReportKind | None = None) -> bool:
         if self._get_quota(signature).has_room(hit_class):
             return True
-        if hit_class in (regression_set.get_tied_class(signature), hash_hit_class(signature, FORM_CLASS)):
-            return False
         # Only a unit writes the first omission. Otherwise a recheck could end the `clean` of every release.
         can_omit = isinstance(self._task, ExploreTask) or self._has_omission(report_kind)
         return self._has_free_slot(report_kind) or not can_omit

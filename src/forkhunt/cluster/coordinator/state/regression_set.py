@@ -13,7 +13,7 @@ from forkhunt.cluster.coordinator.state.segments import RegressionSet, Segment
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
 from forkhunt.cluster.records import HitsKept, HitsOmitted
 from forkhunt.cluster.streams import Position
-from forkhunt.cluster.tasks import UNCLASSIFIED, BatchKind, hash_hit_class
+from forkhunt.cluster.tasks import UNCLASSIFIED, BatchKind
 from forkhunt.model.finding import ReportKind
 
 
@@ -124,25 +124,19 @@ def get_unclassified_class(builds: BuildState, *, is_derived: bool = False) -> s
 
 
 def count_free_slots(builds: BuildState, report_kind: ReportKind | None = None) -> int:
-    """Return how many more hits `builds` keeps before the bounds apply to those that are not tied."""
+    """Return how many more hits `builds` keeps before the bounds of their classes apply."""
     return tuning.MAX_KEPT_HITS - builds.kept_counts.get(report_kind or "hits", 0)
-
-
-def get_tied_class(signature: str) -> str:
-    """Return the class of the hits that an experiment has tied to the cause `signature`."""
-    return hash_hit_class(signature, signature)
 
 
 def list_full_classes(state: CoordinatorState, builds: BuildState) -> tuple[str, ...]:
     """Return the `ResultLimits.full_classes` of `builds`. A stale list only makes workers send more hits."""
+    if count_free_slots(builds) > 0:
+        return ()
     version = sum(builds.kept_counts.values()), len(builds.hits), len(builds.causes)
     cached_version, classes = state.hints.full_classes.get(builds.id, (None, ()))
     if cached_version != version:
         quotas = (HitQuota(state, builds, finding) for finding in builds.hits)
         has_room = HitQuota(state, builds, "").has_room(get_unclassified_class(builds))
         classes = (*chain(*(quota.list_full_classes() for quota in quotas)), *[UNCLASSIFIED] * (not has_room))
-        if count_free_slots(builds) > 0:
-            tied_classes = {get_tied_class(cause.signature) for cause in builds.causes.values()}
-            classes = tuple(filter(tied_classes.__contains__, classes))
         state.hints.full_classes[builds.id] = version, classes
     return classes
