@@ -132,7 +132,7 @@ class MemoryCluster:
         elif check := self.state.checks.running.get(task.build_set):
             append_result(self.log, check, submission)
             self.log.apply_records()
-        del self._held[worker][task.id]
+        self._held[worker].pop(task.id, None)
 
     def run_until_idle(
         self, run_task: Callable[[tasks.Assignment], tuple[tasks.Outcome, float]], executor_count: int = 64

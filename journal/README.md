@@ -50,6 +50,7 @@ Entries describe the project as it was on their date.
 | 2027-01-08 | [What `clean` has to account for](decisions/gate-evidence.md) |
 | 2027-01-09 | [One mechanism for each job](decisions/one-mechanism.md) |
 | 2027-01-10 | [A check is no campaign](decisions/checks.md) |
+| 2027-01-10 | [A check runs every problem on its base](decisions/check-against-base.md) |
 | 2027-01-10 | [A coordinator's costs against age](decisions/costs-against-age.md) |
 | 2027-01-10 | [A fix must leave no untested trigger, and frequent hits must be the item's own](decisions/untested-triggers.md) |
 | 2027-01-10 | [A halt that all builds share blocks by default](decisions/shared-halts-block.md) |

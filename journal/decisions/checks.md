@@ -52,8 +52,7 @@ With the bundled clients on three shared cores, from the command's start to its 
 | `frequent.patch` in C | A rebuilt C with the same bug | 20 s | `passed`; every cause is the base's | 110 |
 | `frequent.patch` in C | `lock-round-zero` in Go, `--fail-fast` | 40 s | `failed` for Go; three causes in C are the base's | 70 |
 
-The fourth row misses "the budget plus 60 s". A check learns the causes of its base anew, with one minimization and one trial for each form. Giving it the base's causes whose
-builds are unchanged would remove most of that, and has not been tried.
+The fourth row misses "the budget plus 60 s". A check learns the causes of its base anew, with one minimization and one trial for each form. It now [runs each hit on the base](check-against-base.md) instead.
 
 `benchmarks/elastic_fleet.py` has real servers, and simulated workers of 64 executors that take 20 s to compile each new set of builds. A release campaign with a frequent bug
 is in hour 72. Forty checks arrive at 100 times the rate of 500 a day, 60% of them from one team, which adds 30 more at once. Budgets are 1 to 60 minutes, and four checks have a bug.

@@ -143,6 +143,9 @@ class FakeEngine:
     def take_observations(self) -> work.Observations:
         return work.Observations()
 
+    def set_base(self, base_builds: Mapping[str, Build]) -> None:
+        """It shares no problem with a base, so a check triages each."""
+
     def prepare_builds(self) -> None:
         self._is_fresh = False
         if path := os.environ.get(PREPARATION_VARIABLE):

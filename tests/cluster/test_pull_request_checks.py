@@ -10,7 +10,6 @@ import fake_engine
 import msgspec
 import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, get_codes, wait_until
-from create_fixtures import replay_entries
 from fake_engine import Behavior
 from test_commands import write_campaign
 
@@ -21,15 +20,12 @@ from forkhunt.cluster.admin.backup import restore_backup
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.check_api import CheckSpec
-from forkhunt.cluster.check_records import CheckAdvanced
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.checks.verdict import list_due_results
-from forkhunt.cluster.coordinator.state.reducer import apply_record
-from forkhunt.cluster.streams import covers_lengths
+from forkhunt.cluster.coordinator.checks.plan import CheckPlanner
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.bundle import read_bundle
-from forkhunt.model.work import ExploreResult
+from forkhunt.model.work import Analysis, ExploreResult, Observations, SharedHit
 
 # A unit of the fake engine takes about a millisecond.
 BUDGET_S = 0.02
@@ -337,22 +333,57 @@ def test_check_starts_the_cluster_of_a_data_directory(tmp_path):
     assert checks.has_stopped_local_cluster(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result ends a check whatever is concurrent")
-def test_late_result_of_a_paused_coordinator_passes_no_saved_divergence(cluster, worker):
-    check = start_check(cluster, worker.run_clean_campaign(), Behavior("change"))
-    outcome = tasks.Explored(ExploreResult(fake_engine.create_statistics(10)))
-    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, cpu_seconds=2 * BUDGET_S)
-    lengths = cluster.admin.get_health().lengths
-    wait_until(lambda: covers_lengths(cluster.inspect_storage("storage-0").lengths, lengths))
-    entries = cluster.inspect_storage("storage-0").entries
-    state = replay_entries([entry for entry in entries if entry.index < lengths.get(entry.stream, 0)])
-    [result] = list_due_results(state.checks, 0.0)
-    if result.status.verdict != "passed":
-        pytest.fail(f"expected passed, got {result.status}")
-    # Another coordinator had issued a further unit, and saves its divergence before `result` arrives.
-    analysis = tasks.AnalyzeTask(
-        id=f"{check}-analyze", build_set=check, candidate=(7, 0), split="", finder="", cpu_seconds_before=0.0
+def complete_search(worker, cpu_seconds=2 * BUDGET_S, **observations):
+    outcome = tasks.Explored(
+        ExploreResult(fake_engine.create_statistics(10)), observations=Observations(**observations)
     )
-    apply_record(state, (7, 1), CheckAdvanced(check, (analysis,)))
-    apply_record(state, (8, 0), result)
-    assert check in state.checks.running
+    worker.submit_outcome(worker.take_task(tasks.ExploreTask), outcome, cpu_seconds=cpu_seconds)
+
+
+def test_unit_is_withheld_if_another_coordinator_has_closed_its_check(cluster, worker, monkeypatch):
+    check = start_check(cluster, worker.run_clean_campaign(), Behavior("change"))
+    complete_search(worker, BUDGET_S / 2)
+    create_task = CheckPlanner.create_task
+    # The scheduler learns of that record while it saves its unit.
+    monkeypatch.setattr(
+        CheckPlanner,
+        "create_task",
+        lambda *items: msgspec.structs.replace(create_task(*items), closed_count=1),
+    )
+    while not (status := cluster.admin.get_check(check)).finished_at:
+        assert worker.poll_tasks() == []
+    assert (status.verdict, get_codes(status)) == ("incomplete", {"concurrent"})
+
+
+def test_shared_hit_blocks_the_base_and_the_check_needs_no_triage(cluster, worker):
+    base = worker.run_clean_campaign()
+    check = start_check(cluster, base, Behavior("change"))
+    own, other = (fake_engine.create_reproduction(name, "old") for name in (b"own", b"base"))
+    complete_search(worker, shared_hits=(SharedHit(("class",), own, other),))
+    assert cluster.admin.get_verdict(base).verdict == "incomplete"
+    analysis = worker.take_task(tasks.AnalyzeTask)
+    assert cluster.read_payload(analysis, analysis.candidate) == msgspec.msgpack.encode(other)
+    worker.poll_tasks()
+    status = wait_for_check(cluster, check)
+    assert (status.verdict, [item.status for item in status.items]) == ("passed", ["base"])
+
+
+def test_regression_fails_although_it_has_the_signature_of_a_cause_of_the_base(cluster, worker):
+    check = start_check(cluster, worker.run_clean_campaign(), Behavior("change"))
+    complete_search(worker, BUDGET_S / 2, candidates=(fake_engine.create_reproduction(b"first", "old"),))
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "old")
+    worker.submit_outcome(
+        worker.take_task(tasks.RecheckTask), tasks.Rechecked(fake_engine.create_recurrence())
+    )
+    regression = fake_engine.create_reproduction(b"second", "old")
+    complete_search(worker, candidates=(regression,), regression_scenarios=(b"second",))
+    observations = Observations(regression_scenarios=(b"second",))
+    analysis = Analysis(fake_engine.create_cause("old"), regression)
+    worker.submit_outcome(
+        worker.take_task(tasks.AnalyzeTask), tasks.Analyzed(analysis, observations=observations)
+    )
+    for _ in range(tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    worker.poll_tasks()
+    status = wait_for_check(cluster, check)
+    assert (status.verdict, sorted(item.status for item in status.items)) == ("failed", ["base", "new"])

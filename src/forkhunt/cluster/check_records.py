@@ -50,7 +50,8 @@ class CheckAdvanced(BaseCheckRecord):
     """New `tasks`, and all that one result adds. The costs count only with the first copy of `completed`.
 
     `setup_seconds` is as in `Submission`. `statuses` are by item id. `problems` forbid `passed`.
-    `replay_end` is the number of earlier scenarios that have got a task.
+    `replay_end` is the number of earlier scenarios that have got a task. `closed_count`, if not 0, is the
+    number of completed tasks with which the writer would pass the check (checks/verdict.py).
     """
 
     check: str
@@ -64,6 +65,7 @@ class CheckAdvanced(BaseCheckRecord):
     setup_seconds: float = 0.0
     statistics: Statistics = Statistics()
     replay_end: int = 0
+    closed_count: int = 0
 
 
 class CheckTaskFailed(BaseCheckRecord):

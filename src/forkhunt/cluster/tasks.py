@@ -251,6 +251,8 @@ class Assignment(Struct):
     limits: ResultLimits = ResultLimits()
     # Proves to any coordinator that an admin had started a campaign on `build_set`.
     signature: str = ""
+    # Of a check: the builds with which the task compares what it finds.
+    base: BuildSet | None = None
 
 
 class PollReply(Struct):

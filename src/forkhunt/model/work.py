@@ -280,11 +280,28 @@ class RerunRequest(Record):
     old_builds: dict[str, Build] = {}
 
 
+class SharedHit(Record):
+    """A check's `candidate`, which its base has with the same values. `hit_classes` need no attribution."""
+
+    hit_classes: tuple[str, ...]
+    candidate: Reproduction
+    base_candidate: Reproduction
+
+
+class SharedReport(Record):
+    """A check's blocking `report`, whose scenario has the same trace on its base."""
+
+    report: Report
+    base_report: Report
+
+
 class Observations(Record):
     """What the runs of a task showed besides its result.
 
     `hit_scenarios` showed a problem that no candidate or report has. Other builds rerun them.
     `untested_counts` has, for identities of reports, the occurrences that were neither tested nor stored.
+    Only a check has shared problems, which are in no other field, and `regression_scenarios`, which are those
+    of its candidates, minimized forms and reports that the base is shown to pass.
     """
 
     candidates: tuple[Reproduction, ...] = ()
@@ -292,6 +309,9 @@ class Observations(Record):
     reports: tuple[Report, ...] = ()
     hit_scenarios: tuple[bytes, ...] = ()
     untested_counts: tuple[tuple[KnownReport, int], ...] = ()
+    shared_hits: tuple[SharedHit, ...] = ()
+    shared_reports: tuple[SharedReport, ...] = ()
+    regression_scenarios: tuple[bytes, ...] = ()
 
     def __add__(self, other: "Observations") -> "Observations":
         return Observations(*map(operator.add, structs.astuple(self), structs.astuple(other)))
@@ -306,6 +326,9 @@ class Engine(typing.Protocol):
 
     def take_observations(self) -> Observations:
         """Return what the tasks since the previous call saw besides their results. It must be saved too."""
+
+    def set_base(self, base_builds: Mapping[str, Build]) -> None:
+        """Compare what the next tasks find with the base of a check, or with nothing if that is empty."""
 
     def prepare_builds(self) -> None:
         """Compile the variants of the builds that a search needs, without running any scenario."""

@@ -311,6 +311,9 @@ class Agent:
             job.old_digests = {name: build.digest for name, build in origin.builds.items()}
             with self._usage.track_wait("build_download"):
                 job.old_builds = await self._builds.fetch_builds(origin)
+        if assignment.base:
+            with self._usage.track_wait("build_download"):
+                job.base_builds = await self._builds.fetch_builds(assignment.base)
         with self._usage.track_wait("feed"):
             corpus = await self._link.fetch_feed(task.corpus, task) if isinstance(task, ExploreTask) else None
         needs_known = not isinstance(task, tasks.ConfirmTask | tasks.AuditTask)

@@ -98,6 +98,7 @@ class JobRunner:
         engine = None
         try:
             engine = self._get_engine(job.protocol, builds)
+            engine.set_base(job.base_builds)
             outcome = _call_engine(engine, job, corpus, known)
             return msgspec.structs.replace(outcome, observations=engine.take_observations())
         except Exception as error:

@@ -37,6 +37,8 @@ class Job(msgspec.Struct, tag=True):
     known: FeedUpdate | None = None
     old_builds: dict[str, Build] = {}
     old_digests: dict[str, str] = {}
+    # Those of `Assignment.base`.
+    base_builds: dict[str, Build] = {}
 
 
 class Preparation(msgspec.Struct, tag=True):

@@ -86,6 +86,8 @@ class DivergenceGoal(Goal):
         self._needs_deviation = self._symptom.is_fork and suspect is None
         if self._symptom.is_fork:
             self.seed_count, self.suspect = tuning.SEED_COUNT, suspect
+        # The last condition for a smaller hit, so one that it accepts is adopted.
+        self.accept_hit: Callable[[Hit], bool] = lambda _: True
         # The last, and so the smallest, divergence of each other kind that a rejected scenario had.
         self.other_hits: dict[tuple[bool, tuple[str, ...]], Hit] = {}
 
@@ -138,6 +140,8 @@ class DivergenceGoal(Goal):
         if self._deviation and not find_same_deviation(
             run_with_shadows(simulator, scenario), self._deviation
         ):
+            return False
+        if not self.accept_hit(Hit(scenario, result, divergence)):
             return False
         self.scenario, self.result, self.divergence = scenario, result, divergence
         self._is_violation_needed = self._has_violation(list_needed_violations(simulator, isolated))

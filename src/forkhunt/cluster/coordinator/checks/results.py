@@ -35,7 +35,7 @@ from forkhunt.cluster.tasks import (
     get_kind,
 )
 from forkhunt.cluster.transport.errors import RequestError
-from forkhunt.model.finding import Report, Reproduction
+from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.grouping import can_share_id, compare_causes
 from forkhunt.model.work import Analysis, Confirmation, DuplicateHits, ExploreResult, Observations, Statistics
 
@@ -60,6 +60,19 @@ def collect_evidence(outcome: Outcome) -> Observations:
     return evidence
 
 
+def collect_shared_evidence(outcome: Outcome, causes: Iterable[Cause], *, is_base: bool) -> Observations:
+    """Return the shared problems as the base shows them, or else as the builds of the check do.
+
+    Hits like those of `causes` are left out. Each check would add an analysis, and a rerun for each release.
+    """
+    known_classes, observations = {key for cause in causes for key in cause.hit_classes}, outcome.observations
+    hits = (item for item in observations.shared_hits if not known_classes.issuperset(item.hit_classes))
+    return Observations(
+        tuple(item.base_candidate if is_base else item.candidate for item in hits),
+        reports=tuple(item.base_report if is_base else item.report for item in observations.shared_reports),
+    )
+
+
 def append_result(log: ReplicatedLog, check: CheckState, submission: Submission) -> None:
     """Append the records of `submission`, whose task is unfinished. They are harmless to repeat."""
     task, outcome = submission.task, submission.outcome
@@ -80,6 +93,7 @@ class _ResultWriter:
         self._statuses: dict[str, ItemStatus] = {}
         self._known: list[KnownCause] = []
         self._problems: list[Reason] = []
+        self._regressions = submission.outcome.observations.regression_scenarios
 
     def create_record(self) -> CheckAdvanced:
         submission, statistics = self._submission, Statistics()
@@ -106,6 +120,7 @@ class _ResultWriter:
         # A trial runs the base's builds.
         if not isinstance(submission.task, RecheckTask):
             self._add_evidence(collect_evidence(submission.outcome))
+            self._add_shared_items(submission.outcome.observations)
         is_final = not isinstance(submission.outcome, Explored) or submission.outcome.is_final
         return CheckAdvanced(
             self._check.id,
@@ -131,11 +146,40 @@ class _ResultWriter:
 
     def _add_evidence(self, evidence: Observations) -> None:
         for candidate in evidence.candidates:
-            self._add_candidate(self._create_task_id("analyze", candidate), candidate, is_sample=False)
+            if candidate.scenario not in self._regressions or not self._has_new_item():
+                self._add_candidate(self._create_task_id("analyze", candidate), candidate, is_sample=False)
         self._add_samples(evidence.duplicates)
         for report in evidence.reports:
             if report.is_blocking or report.kind in self._check.start.base.gate.blocking_reports:
                 self._add_report(report)
+
+    def _has_new_item(self) -> bool:
+        return "new" in (*self._check.statuses.values(), *self._statuses.values())
+
+    def _is_first_regression(self, scenario: bytes) -> bool:
+        """Such a scenario becomes an item, however many others have had its symptom or its signature."""
+        return scenario in self._regressions and not self._has_new_item()
+
+    def _add_shared_items(self, observations: Observations) -> None:
+        for hit in observations.shared_hits:
+            item_id = compute_id("finding", self._check.id, hit.hit_classes)
+            size = min(map(len, hit.candidate.clients))
+            clients = tuple(
+                sorted({name for side in hit.candidate.clients if len(side) == size for name in side})
+            )
+            item = CheckItem(item_id, "divergence", clients, "The base finalizes the same different values.")
+            self._add_shared_item(item, hit.candidate, "")
+        for report in (item.report for item in observations.shared_reports):
+            symptom = _compute_symptom(report)
+            item_id = compute_id("report", self._check.id, symptom)
+            item = CheckItem(item_id, report.kind, report.named_clients, _get_summary(report))
+            self._add_shared_item(item, report, symptom)
+
+    def _add_shared_item(self, item: CheckItem, form: Reproduction | Report, symptom: str) -> None:
+        if item.id not in self._check.items and item.id not in self._statuses:
+            scenario_id = compute_id("scenario", form.scenario)
+            self._items.append(StoredItem(item, self._log.append_payload(form), scenario_id, None, symptom))
+            self._statuses[item.id] = "base"
 
     def _add_candidate(self, task_id: str | None, candidate: Reproduction, *, is_sample: bool) -> None:
         if task_id:
@@ -159,7 +203,8 @@ class _ResultWriter:
 
     def _add_report(self, report: Report) -> None:
         symptom = _compute_symptom(report)
-        if task_id := self._create_task_id(symptom, report.scenario, tuning.MAX_CHECK_REPORTS_PER_SYMPTOM):
+        limit = None if self._is_first_regression(report.scenario) else tuning.MAX_CHECK_REPORTS_PER_SYMPTOM
+        if task_id := self._create_task_id(symptom, report.scenario, limit):
             if report.is_blocking:
                 position = self._log.append_payload(report)
                 self._tasks[task_id] = MinimizeTask(
@@ -180,7 +225,7 @@ class _ResultWriter:
             self._problems.append(Reason("unreproduced", message, summary=message))
         elif minimized := analysis.minimized:
             causes = (stored.cause for stored in self._check.items.values() if not stored.symptom)
-            if not any(
+            if self._is_first_regression(minimized.scenario) or not any(
                 item and item.signature == cause.signature and can_share_id(cause, item) for item in causes
             ):
                 form = self._log.append_payload(minimized)
@@ -188,20 +233,22 @@ class _ResultWriter:
                 item = CheckItem(item_id, "divergence", cause.clients, cause.summary, cause.locations)
                 scenario_id = compute_id("scenario", minimized.scenario)
                 count = count_confirmations([minimized], self._check.build_set)
-                self._add_item(StoredItem(item, form, scenario_id, cause, "", task.finder, count))
+                stored = StoredItem(item, form, scenario_id, cause, "", task.finder, count)
+                self._add_item(stored, minimized.scenario)
                 self._known.append(KnownCause(item_id, cause))
 
     def _add_report_item(self, report: Report) -> None:
         symptom, cause = _compute_symptom(report), report.cause
-        for stored in (*self._check.items.values(), *self._items):
+        # Replays decode a report's `scenario`.
+        scenario = report.minimized_scenario or report.scenario
+        earlier = () if self._is_first_regression(scenario) else (*self._check.items.values(), *self._items)
+        for stored in earlier:
             is_same = (
                 stored.cause and cause and cause.is_exact and compare_causes(cause, stored.cause) == "same"
             )
             is_decided = self._check.statuses.get(stored.item.id) == "new" or not report.is_blocking
             if stored.symptom == symptom and (is_same or is_decided):
                 return
-        # Replays decode a report's `scenario`.
-        scenario = report.minimized_scenario or report.scenario
         if scenario != report.scenario:
             report = structs.replace(
                 report,
@@ -211,19 +258,20 @@ class _ResultWriter:
             )
         form = self._log.append_payload(structs.replace(report, other_scenarios=()))
         item_id = compute_id("report", self._check.id, form)
-        summary = report.message.partition("\n")[0][:_MAX_MESSAGE_LENGTH]
-        item = CheckItem(
-            item_id, report.kind, report.named_clients, summary, cause.locations if cause else ()
-        )
-        self._add_item(StoredItem(item, form, compute_id("scenario", scenario), cause, symptom))
+        locations = cause.locations if cause else ()
+        item = CheckItem(item_id, report.kind, report.named_clients, _get_summary(report), locations)
+        self._add_item(StoredItem(item, form, compute_id("scenario", scenario), cause, symptom), scenario)
         if report.is_blocking:
             known = structs.replace(report.identity, id=item_id, form=report.form)
             self._known.append(KnownCause(item_id, report=known))
 
-    def _add_item(self, stored: StoredItem) -> None:
-        """List `stored`, and add its trial on the base."""
+    def _add_item(self, stored: StoredItem, scenario: bytes) -> None:
+        """List `stored`, and add its trial on the base, unless its `scenario` is a regression."""
         check_id, forms = self._check.id, (stored.form,)
         self._items.append(stored)
+        if scenario in self._regressions:
+            self._add_trial(stored, reproduces=False)
+            return
         task = RecheckTask(
             id=f"{check_id}-trial-{stored.item.id}",
             build_set=check_id,
@@ -249,6 +297,10 @@ class _ResultWriter:
                 forms=(stored.form,),
                 replay_count=len(range(index, tuning.REPLAY_COUNT, len(task_ids))),
             )
+
+
+def _get_summary(report: Report) -> str:
+    return report.message.partition("\n")[0][:_MAX_MESSAGE_LENGTH]
 
 
 def _compute_symptom(report: Report) -> str:

@@ -1,13 +1,18 @@
-"""When a check ends, and with which verdict. Only a check that lacks no evidence passes."""
+"""When a check ends, and with which verdict. Only a check that lacks no evidence passes.
+
+Another coordinator can add a task at any time, so `passed` takes two records. The first closes the check, and
+the second follows a read that began after the first was saved. A worker gets a task only if a read that began
+after the task was saved shows the check open. So the writer of `passed` knows every task that has ever run.
+"""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from msgspec import structs
 
 from forkhunt.cluster.api import Reason
 from forkhunt.cluster.check_api import CheckItem, CheckStatus, ItemStatus
-from forkhunt.cluster.check_records import CheckFinished, StoredItem
+from forkhunt.cluster.check_records import CheckAdvanced, CheckFinished, StoredItem
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.checks import CheckState, CheckTable
 from forkhunt.cluster.tasks import get_kind
@@ -69,12 +74,12 @@ def describe_check(check: CheckState) -> CheckStatus:
 
 
 def finish_check(check: CheckState, unix_time: float, cancellation: str | None = None) -> CheckFinished:
-    """Return the result of `check`. Unless it `is_check_over`, `cancellation` says why it ends."""
+    """Return the result of `check`. With a `cancellation`, which says why it ends, it cannot pass."""
     status = structs.replace(describe_check(check), finished_at=unix_time, task_counts={})
     if new_items := list_new_items(check):
         status.verdict = "failed"
         status.reasons = [Reason("finding", f"causes that the base lacks: {len(new_items)}")]
-    elif cancellation and not is_check_over(check):
+    elif cancellation and (not is_check_over(check) or _has_all_evidence(check)):
         status.reasons = [Reason("cancelled", cancellation)]
     else:
         status.reasons = sorted(_find_missing_evidence(check), key=lambda item: (item.code, item.message))
@@ -82,16 +87,36 @@ def finish_check(check: CheckState, unix_time: float, cancellation: str | None =
     return CheckFinished(status, check.build_set, tuple(new_items))
 
 
-def list_due_results(checks: CheckTable, unix_time: float) -> list[CheckFinished]:
-    """Return the results of the checks that are over, or that a newer check of their change replaces."""
-    results = []
+def list_closings(checks: CheckTable) -> set[tuple[str, int]]:
+    """Return the id and the `closed_count` of each check that is closed."""
+    return {(check.id, check.closed_count) for check in checks.running.values() if check.is_closed}
+
+
+def list_due_records(
+    checks: CheckTable, unix_time: float, closings: Container[tuple[str, int]] = ()
+) -> dict[str, CheckFinished | CheckAdvanced]:
+    """Return, by id, the next record of each check that is over, or that a newer one of its change replaces.
+
+    `closings` is what `list_closings` returned before the last read began.
+    """
+    records: dict[str, CheckFinished | CheckAdvanced] = {}
     newest_ids: dict[object, str] = {}
     for check in sorted(checks.running.values(), key=CheckState.get_start_order, reverse=True):
         spec = check.start.spec
         key = check.start.actor, spec.change or check.id, check.build_set.protocol, frozenset(spec.builds)
-        if (newest_id := newest_ids.setdefault(key, check.id)) != check.id or is_check_over(check):
-            results.append(finish_check(check, unix_time, f"{newest_id} replaces it"))
-    return results
+        newest_id = newest_ids.setdefault(key, check.id)
+        if check.is_closed:
+            if (check.id, check.closed_count) in closings:
+                records[check.id] = finish_check(check, unix_time)
+        elif is_check_over(check) and _has_all_evidence(check):
+            records[check.id] = CheckAdvanced(check.id, closed_count=len(check.completed_ids))
+        elif newest_id != check.id or is_check_over(check):
+            records[check.id] = finish_check(check, unix_time, f"{newest_id} replaces it")
+    return records
+
+
+def _has_all_evidence(check: CheckState) -> bool:
+    return not list_new_items(check) and not any(_find_missing_evidence(check))
 
 
 def _list_items(check: CheckState) -> list[CheckItem]:
@@ -111,6 +136,8 @@ def _find_missing_evidence(check: CheckState) -> Iterator[Reason]:
         yield Reason(code, message, summary=message if failure.is_build_error else summary)
     if quarantined_ids:
         return
+    if check.tasks:
+        yield Reason("concurrent", "a second coordinator added a task while the check ended")
     if count := sum(item.status == "pending" for item in _list_items(check)):
         yield Reason("unconfirmed", f"causes whose triage has not ended: {count}")
     # The minimums of the base are for a whole campaign.

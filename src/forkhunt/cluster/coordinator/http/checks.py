@@ -24,6 +24,7 @@ from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
 from forkhunt.cluster.coordinator.state.checks import CheckState, replace_builds
+from forkhunt.cluster.coordinator.state.report_records import get_symptom
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.cluster.streams import covers_lengths
 from forkhunt.cluster.tasks import (
@@ -41,7 +42,7 @@ from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import Call, Identity, Route
 from forkhunt.model.finding import Report, Reproduction
 from forkhunt.model.settings import BuildSettings, split_trailer
-from forkhunt.model.work import ExploreResult, Statistics
+from forkhunt.model.work import ExploreResult, Observations, Statistics
 
 _CHECK_ROUTE: Final = "/v1/checks/{check}"
 
@@ -87,15 +88,31 @@ class CheckServer:
         """Return once `submission` is saved. That of a finished check counts only for campaigns."""
         await self._log.synchronize()
         if submission.build_set and submission.build_set.get_id() in self._state.builds:
-            await self._forward_evidence(submission, submission.build_set.get_id())
+            build_set = submission.build_set.get_id()
+            evidence = results.collect_evidence(submission.outcome)
+            evidence += self._select_shared_evidence(submission, build_set, is_base=False)
+            await self._forward_evidence(submission, build_set, evidence)
+        if check := self._state.checks.running.get(submission.task.build_set):
+            evidence = self._select_shared_evidence(submission, check.start.base_build_set, is_base=True)
+            await self._forward_evidence(submission, check.start.base_build_set, evidence)
         check = self._state.checks.running.get(submission.task.build_set)
         if check and submission.task.id in check.tasks:
             results.append_result(self._log, check, submission)
             await self._log.save_records()
 
-    async def _forward_evidence(self, submission: Submission, build_set: str) -> None:
-        """Give a campaign what a task saw on its builds: in a trial, or in a check of those very builds."""
-        evidence = results.collect_evidence(submission.outcome)
+    def _select_shared_evidence(
+        self, submission: Submission, build_set: str, *, is_base: bool
+    ) -> Observations:
+        """Return the shared problems whose symptoms `build_set` lacks."""
+        builds = self._state.builds[build_set]
+        evidence = results.collect_shared_evidence(
+            submission.outcome, builds.causes.values(), is_base=is_base
+        )
+        reports = (item for item in evidence.reports if get_symptom(item) not in builds.symptom_reports)
+        return structs.replace(evidence, reports=tuple(reports))
+
+    async def _forward_evidence(self, submission: Submission, build_set: str, evidence: Observations) -> None:
+        """Give a campaign what a task saw on its builds: the base, or those of the check."""
         campaigns = self._state.campaign_index.list_campaigns(build_set)
         kinds = {kind for campaign in campaigns for kind in campaign.spec.gate.blocking_reports}
         reports = tuple(item for item in evidence.reports if item.is_blocking or item.kind in kinds)
@@ -179,7 +196,7 @@ class CheckServer:
                 builds += base.spec.build_set.builds.values()
             await asyncio.gather(*(self._builds.save_build(item.digest) for item in builds))
             # Without workers, no scheduling pass would cancel the checks that this one replaces.
-            await self._save_records(*verdict.list_due_results(checks, time.time()))
+            await self._save_records(*verdict.list_due_records(checks, time.time()).values())
         status = await self._read_status(check_id, call.identity)
         if status.spec != spec:
             raise RequestError(409, f"{check_id} is the id of another check")

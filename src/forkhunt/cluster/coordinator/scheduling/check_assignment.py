@@ -152,6 +152,8 @@ class CheckAssigner:
         # No other builds rerun the hits of a check, and its corpus stays that of its base.
         limits = ResultLimits(omits_hits=True, corpus_size=0)
         assignment = Assignment(task, check.build_set, check.get_known_snapshot(), limits=limits)
+        if not isinstance(task, ConfirmTask | RecheckTask):
+            assignment.base = check.start.base.build_set
         if isinstance(task, RerunTask):
             assignment.origin = task.origin_builds or check.build_set
         elif isinstance(task, RecheckTask):

@@ -14,9 +14,9 @@ from random import Random
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.check_api import get_check_id
-from forkhunt.cluster.check_records import CheckTaskFailed
+from forkhunt.cluster.check_records import CheckAdvanced, CheckTaskFailed
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.checks.verdict import list_due_results
+from forkhunt.cluster.coordinator.checks.verdict import list_closings, list_due_records
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.assignment import TaskAssigner
 from forkhunt.cluster.coordinator.scheduling.check_assignment import CheckAssigner
@@ -117,6 +117,7 @@ class SchedulingPolicy:
         self._waiters: dict[str, Waiter] = {}
         self._pass_waiters: list[Waiter] = []
         self._pass_started_at = 0.0
+        self._pass_closings: set[tuple[str, int]] = set()
         self._remote_workers_expire_at = 0.0
         self._lost_leases: Counter[str] = Counter()
         self._takeover_at: float | None = None
@@ -143,6 +144,7 @@ class SchedulingPolicy:
                 actions.append(RequestPass())
             case ReadStarted():
                 self._pass_waiters, self._pass_started_at = list(self._waiters.values()), now
+                self._pass_closings = list_closings(self._state.checks)
             case ReadFinished(remote_workers):
                 actions += self._run_pass(remote_workers, now)
             case PassFailed():
@@ -178,12 +180,14 @@ class SchedulingPolicy:
         actions += map(AppendRecord, self._list_retirements())
         takes_over = self._can_take_over(now)
         fleet.is_complete = now >= self._fleet_complete_at
-        results = list_due_results(self._state.checks, self._get_wall_time())
-        finished_ids = {result.status.id for result in results}
-        checks = [check for check in self._state.checks.running.values() if check.id not in finished_ids]
+        due = list_due_records(self._state.checks, self._get_wall_time(), self._pass_closings)
+        actions += map(AppendRecord, due.values())
+        actions += [RequestPass()] * any(isinstance(record, CheckAdvanced) for record in due.values())
+        running = self._state.checks.running.values()
+        checks = [check for check in running if check.id not in due and not check.is_closed]
         self._check_assigner.start_pass(checks, now, takes_over=takes_over)
         idle = [waiter for waiter in waiters if waiter.free_count > 0]
-        actions += [*map(AppendRecord, results), *map(AppendRecord, self._check_assigner.assign_share(idle))]
+        actions += map(AppendRecord, self._check_assigner.assign_share(idle))
         if idle:
             units, needs_pass = self._assigner.assign_tasks(idle, now, takes_over=takes_over)
             actions += [*map(AppendRecord, units), *[RequestPass()] * needs_pass]

@@ -4,8 +4,10 @@ import asyncio
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 
 from forkhunt.cluster.api import WorkerStatus
+from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.scheduling import policy
@@ -114,9 +116,18 @@ class Scheduler:
             actions = self._send_event(policy.ReadFinished(await fetch_workers(self._coordinators)))
         if any(isinstance(action, policy.AppendRecord) for action in actions):
             await self._log.save_records()
-        for action in actions:
-            if isinstance(action, policy.Reply) and (future := self._pop_future(action.poll)):
-                future.set_result(action)
+        replies = [action for action in actions if isinstance(action, policy.Reply)]
+        if any(is_check_id(item.task.build_set) for reply in replies for item in reply.assignments):
+            # Another coordinator can have closed the check without these tasks (checks/verdict.py).
+            await self._log.synchronize()
+        for reply in replies:
+            if future := self._pop_future(reply.poll):
+                assignments = [item for item in reply.assignments if self._is_open(item.task.build_set)]
+                future.set_result(replace(reply, assignments=assignments))
+
+    def _is_open(self, build_set: str) -> bool:
+        check = self._state.checks.running.get(build_set)
+        return not check.is_closed if check else not is_check_id(build_set)
 
     def _send_event(self, event: policy.Event) -> list[policy.Action]:
         """Perform the actions of `event` that need no wait, and return all."""

@@ -55,6 +55,7 @@ class CheckState(Struct):
     replay_seconds: float = 0.0
     triage_seconds: float = 0.0
     setup_seconds: float = 0.0
+    closed_count: int = 0
 
     @property
     def id(self) -> str:
@@ -64,6 +65,11 @@ class CheckState(Struct):
     def budget_seconds(self) -> float:
         """The used part of the budget."""
         return self.search_seconds + self.replay_seconds
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether a coordinator is about to pass it. The result of a concurrent task opens it again."""
+        return 0 < self.closed_count == len(self.completed_ids)
 
     def get_start_order(self) -> tuple[int, float, str]:
         """Return a key that sorts checks oldest first."""
@@ -186,6 +192,7 @@ def _advance_check(check: CheckState, stream: int, record: CheckAdvanced) -> Non
         check.known.setdefault(stream, []).extend(map(msgpack.encode, record.known))
     check.problems += (problem for problem in record.problems if problem not in check.problems)
     check.replay_end = max(check.replay_end, record.replay_end)
+    check.closed_count = max(check.closed_count, record.closed_count)
     if completed := check.tasks.pop(record.completed or "", None):
         _complete_task(check, completed, record)
 

@@ -1,0 +1,50 @@
+# A check runs every problem on its base
+
+Date: 2027-01-10
+
+It extends [checks.md](checks.md).
+
+## A new bug with the symptom of a frequent one passed
+
+A check learned each cause of its base anew, counted similar hits under it, analyzed 16 samples of those, and examined three reports of each symptom.
+The trial then searched around a cause on the base, and any hit with that function and symptom made it the base's.
+
+The base had `benchmarks/patches/frequent.patch`, which rounds transfers in the C client down to an even amount. The change also subtracted 2 from amounts that are 2 modulo 16,
+in the same line. Each row ran once, with a budget of 20 s on three cores of a busy machine, from the command's start to its exit.
+
+| Change | Before | After |
+|---|---|---|
+| That second bug, `--fail-fast` | `passed`, after 76 s | `failed`, after 24 s |
+
+## Design
+
+The executor has the base's builds too, and runs each scenario with a problem on them.
+
+| Outcome | Meaning | Effect |
+|---|---|---|
+| The same values at the same height, or a report's trace is equal | Shared | No triage in the check. The base gets it as a candidate or report, unless it has that class or symptom. |
+| At least 8 of 16 timings show the symptom, and none does on the base | Regression | It is minimized without known causes, confirmed, and `new` without a trial. |
+| Neither | | As before: the duplicate test, samples, and the trial |
+
+A minimization may never make a hit more like the base's. Without that rule, the smallest amount is 1, which has the frequent bug.
+
+| Option | Why not |
+|---|---|
+| Analyze every similar hit | 5 hits in a core-second, at 15 s or more each. The trial would still call each the base's. |
+| `incomplete` once a hit is left unexamined | No correct change could pass against a base with a frequent bug. |
+| One replay on the base decides | A change that shifts timing would fail for a race of its base. Hence the 16 timings: two builds with one rate, whichever, pass that test with a probability below 0.0003. |
+| Give the check the base's known causes | Their evidence is void for a rebuilt client, which is the one that matters. |
+
+What is left needs all of these: the new bug has the function and symptom of a bug of the base, and even its minimized form shows in under half of all timings.
+One scenario cannot tell that from a harmless shift in timing, which must pass. Only the rates of two long searches could, at many times a check's budget.
+
+## Two coordinators
+
+One coordinator could decide `passed`, pause, and save it after another had issued a further unit and saved its divergence. `CheckFinished` frees the check's state, so no rule of the reducer
+could undo it in every order of the records.
+
+Now a first record closes the check, and `passed` follows a read that began after that record was saved. A scheduler reads once more before it hands out a check's task, and withholds it if the
+check is closed. One of the two reads sees the other's write. A result of a concurrent task opens the check again. A concurrent task without a result gives `incomplete`,
+because nobody can tell whether a worker has it. Waiting for it would need a lease that all coordinators share.
+
+The cost is one small record for each check, and one more read in each pass that assigns a check's task.

@@ -1,0 +1,85 @@
+"""A check tells a new bug from a frequent bug of its base, although both have one function and symptom."""
+
+from pathlib import Path
+
+import pytest
+from test_shared_assertions import encode_step
+
+from forkhunt.engine.local import create_engine
+from forkhunt.model.scenario_codec import decode_scenario
+from forkhunt.model.work import RerunRequest
+from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep
+
+pytestmark = pytest.mark.slow
+
+TRANSFER = "return move_funds(context, &step->target, {});"
+OLD_BUG, NEW_BUG, NO_BUG = BatchStep(amount=15361), BatchStep(amount=15362), BatchStep(amount=15360)
+IS_OLD_BUG, IS_NEW_BUG = "step->amount % 2", "step->amount % 16 == 2"
+WRONG_AMOUNT, TRAP = "step->amount - ({})", "({}) ? (__builtin_trap(), 0) : step->amount"
+
+
+@pytest.fixture
+def load_check(build_clients, load_engine, tmp_path):
+    def load_patched_engine(amount: str):
+        path = Path(tmp_path / "transfer.patch")
+        path.write_text(
+            "--- a/clients/c/core/transaction.c\n+++ b/clients/c/core/transaction.c\n@@ -120,3 +120,3 @@\n"
+            f"     }}\n-    {TRANSFER.format('step->amount')}\n+    {TRANSFER.format(amount)}\n }}\n"
+        )
+        return load_engine(build_clients(patches=[path]))
+
+    def load_engines(effect: str):
+        """Return the engine of a check whose base has only the old bug, and that base's."""
+        base = load_patched_engine(effect.format(IS_OLD_BUG))
+        change = load_patched_engine(effect.format(f"{IS_OLD_BUG} || {IS_NEW_BUG}"))
+        engine = create_engine("nerova", change.simulator.builds)
+        engine.set_base(base.simulator.builds)
+        return engine, base
+
+    return load_engines
+
+
+def rerun_steps(engine, *steps, **fields):
+    request = RerunRequest(tuple(map(encode_step, steps)), engine.simulator.digests, **fields)
+    return engine.rerun(request), engine.take_observations()
+
+
+def has_problem(engine, scenario: bytes) -> bool:
+    result = engine.simulator.run(decode_scenario(scenario, engine.simulator.protocol))
+    return bool(result.divergences or result.failures)
+
+
+def test_hit_of_the_base_is_no_candidate_and_replays_there(load_check):
+    engine, base = load_check(WRONG_AMOUNT)
+    result, observations = rerun_steps(engine, OLD_BUG, NO_BUG)
+    assert (result.candidates, result.reports, observations.regression_scenarios) == ((), (), ())
+    assert base.confirm(observations.shared_hits[0].base_candidate, 1).reproduced_count == 1
+
+
+def test_minimization_does_not_turn_the_new_bug_into_that_of_the_base(load_check):
+    engine, base = load_check(WRONG_AMOUNT)
+    request = RerunRequest((encode_step(OLD_BUG, NEW_BUG),), engine.simulator.digests)
+    minimized = engine.analyze(engine.rerun(request).candidates[0], ()).minimized.scenario
+    assert minimized in engine.take_observations().regression_scenarios
+    assert (has_problem(engine, minimized), has_problem(base, minimized)) == (True, False)
+
+
+def test_regression_is_analyzed_although_a_known_cause_explains_it(load_check):
+    engine, _ = load_check(WRONG_AMOUNT)
+    plain = create_engine("nerova", engine.simulator.builds)
+    known = (plain.analyze(plain.run_scenarios([encode_step(NEW_BUG)], ()).candidates[0], ()).cause,)
+    assert rerun_steps(plain, NEW_BUG, known=known)[0].candidates == ()
+    [candidate] = rerun_steps(engine, OLD_BUG, NEW_BUG, known=known)[0].candidates
+    minimized = engine.analyze(candidate, known).minimized
+    assert minimized.scenario in engine.take_observations().regression_scenarios
+
+
+def test_trap_that_the_base_lacks_gets_a_report_among_many_that_it_has(load_check):
+    engine, base = load_check(TRAP)
+    old_steps = [BatchStep(amount=OLD_BUG.amount + 2 * index) for index in range(5)]
+    result, observations = rerun_steps(engine, *old_steps)
+    assert (result.reports, observations.regression_scenarios) == ((), ())
+    assert has_problem(base, observations.shared_reports[0].base_report.scenario)
+    report = engine.minimize_report(rerun_steps(engine, *old_steps, NEW_BUG)[0].reports[0])
+    scenario = report.minimized_scenario or report.scenario
+    assert scenario in engine.take_observations().regression_scenarios and not has_problem(base, scenario)
