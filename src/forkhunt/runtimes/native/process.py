@@ -42,7 +42,8 @@ from forkhunt.runtimes.native.linux.polling import Polling
 from forkhunt.runtimes.native.linux.process_control import ProcessControl
 from forkhunt.runtimes.native.linux.program import load_program
 from forkhunt.runtimes.native.linux.signals import Signals
-from forkhunt.runtimes.native.linux.sockets import Socket, SocketNetwork, Sockets
+from forkhunt.runtimes.native.linux.socket_calls import Sockets
+from forkhunt.runtimes.native.linux.sockets import Socket, SocketNetwork
 from forkhunt.runtimes.native.linux.streams import PipeEnd, Sink
 from forkhunt.runtimes.native.linux.system import CONSTANT_RESULTS, System
 from forkhunt.runtimes.native.linux.threads import YIELD_NS, Threads

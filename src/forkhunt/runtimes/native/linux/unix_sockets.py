@@ -9,7 +9,8 @@ from forkhunt.runtimes.native.errors import SystemCallError
 from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.files import File, decode_path
 from forkhunt.runtimes.native.linux.paths import Paths
-from forkhunt.runtimes.native.linux.sockets import TYPE_MASK, UNIX_FAMILY, SocketNetwork, Sockets, UnixSocket
+from forkhunt.runtimes.native.linux.socket_calls import Sockets
+from forkhunt.runtimes.native.linux.sockets import TYPE_MASK, UNIX_FAMILY, SocketNetwork, UnixSocket
 from forkhunt.runtimes.native.linux.streams import connect_streams
 from forkhunt.runtimes.native.linux.transfers import Transfers
 from forkhunt.runtimes.native.sandbox import Sandbox
