@@ -26,7 +26,7 @@ from forkhunt.cluster.coordinator.http import pruning as http_pruning
 from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.coordinator.replication import builds as build_cache
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.storage import node, pruning, sealing
+from forkhunt.cluster.storage import maintenance, node, pruning, sealing
 from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
@@ -36,8 +36,8 @@ OLD, BUGGY = Behavior("old"), Behavior(bugs={"bug": 2})
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
-    monkeypatch.setattr(node, "SEAL_INTERVAL_S", 0.05)
-    monkeypatch.setattr(node, "REPAIR_INTERVAL_S", 0.2)
+    monkeypatch.setattr(maintenance, "SEAL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(maintenance, "REPAIR_INTERVAL_S", 0.2)
 
 
 def write_builds(cluster, behavior):

@@ -14,7 +14,7 @@ from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import quorum
-from forkhunt.cluster.storage import log_store, node
+from forkhunt.cluster.storage import log_store, maintenance
 from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError, UnavailableError
@@ -23,7 +23,7 @@ from forkhunt.model.errors import InputError, UnavailableError
 @pytest.fixture
 def disable_repair(monkeypatch):
     """Leave only catch-up and write-back to copy data. Request it before `cluster`."""
-    monkeypatch.setattr(node, "REPAIR_INTERVAL_S", 1000)
+    monkeypatch.setattr(maintenance, "REPAIR_INTERVAL_S", 1000)
 
 
 def restart_coordinators(cluster: ThreadCluster) -> None:

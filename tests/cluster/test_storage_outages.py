@@ -25,7 +25,7 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import create_backup
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import log
-from forkhunt.cluster.storage import node, server
+from forkhunt.cluster.storage import maintenance, server
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport import blobs, peers
@@ -89,7 +89,7 @@ def test_campaign_start_downloads_its_builds_at_once(cluster, monkeypatch):
 
 def test_write_back_of_many_large_entries_stays_within_the_request_limit(stopped_cluster, monkeypatch):
     cluster = stopped_cluster
-    monkeypatch.setattr(node, "REPAIR_INTERVAL_S", 1000)
+    monkeypatch.setattr(maintenance, "REPAIR_INTERVAL_S", 1000)
     monkeypatch.setattr(server, "MAX_BODY_SIZE", server.MAX_BODY_SIZE >> 14)
     monkeypatch.setattr(log, "MAX_WRITE_BACK_SIZE", log.MAX_WRITE_BACK_SIZE >> 14)
     cluster.start_nodes(*STORAGE_NODES)

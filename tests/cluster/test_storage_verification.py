@@ -13,7 +13,7 @@ from cluster_harness import COORDINATORS, STORAGE_NODES, wait_until
 from test_storage_faults import damage_entries, restart_coordinators
 
 from forkhunt.cluster.coordinator.http.health import get_node_statuses
-from forkhunt.cluster.storage import node
+from forkhunt.cluster.storage import maintenance
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.errors import RequestError
 
@@ -32,7 +32,7 @@ def builds(cluster, worker, monkeypatch):
         return all(len(reply.builds) == 2 and reply.lengths == replies[0].lengths for reply in replies)
 
     wait_until(is_replicated)
-    monkeypatch.setattr(node, "REPAIR_INTERVAL_S", 1000)
+    monkeypatch.setattr(maintenance, "REPAIR_INTERVAL_S", 1000)
     return {path.name: path.read_bytes() for path in (cluster.directory / "storage-0/builds").iterdir()}
 
 
@@ -122,7 +122,7 @@ def test_catch_up_waits_while_the_only_intact_copy_is_unreadable(cluster, builds
 
 @pytest.mark.parametrize("source", ["cache", "upload"])
 def test_build_that_is_lost_everywhere_is_named_until_it_returns(cluster, builds, monkeypatch, source):
-    monkeypatch.setattr(node, "REPAIR_INTERVAL_S", 0.1)
+    monkeypatch.setattr(maintenance, "REPAIR_INTERVAL_S", 0.1)
     digest, path = min(builds), f"/v1/builds/{min(builds)}"
     cluster.stop_nodes(*STORAGE_NODES)
     corrupt_build(cluster, "storage-0", digest)

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -37,12 +37,8 @@ from forkhunt.cluster.transport.peers import (
     call_hedged,
     cancel_futures,
 )
-from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.errors import InputError, UnavailableError
 
-REPAIR_INTERVAL_S: Final = 1.0
-CATCH_UP_RETRY_S: Final = 0.1
-SCRUB_INTERVAL_S: Final = 3600.0
 # One scrub step blocks requests, so steps are small and spaced: at most 5 MiB a second.
 SCRUB_STEP_SIZE: Final = PAGE_SIZE // 16
 SCRUB_STEP_INTERVAL_S: Final = 0.05
@@ -52,7 +48,6 @@ SCRUB_FILE_STEP_SIZE: Final = 2 << 20
 # verifies the rest. A smaller file takes as long as one of `MIN_FILE_SIZE` bytes.
 MAX_START_VERIFICATION_SIZE: Final = 512 << 20
 MIN_FILE_SIZE: Final = 64 << 10
-SEAL_INTERVAL_S: Final = 1.0
 # A peer counts as unreachable once it has failed every pull for this long.
 UNREACHABLE_AFTER_S: Final = 5.0
 # How long a stopping node waits for a peer to take its data.
@@ -77,8 +72,8 @@ class StorageNode:
         self._exclusion = Exclusion()
         # Peers that run an earlier release, and so would not notice their revocation.
         self._legacy_peers: set[Peer] = set()
-        self._peers = [peer for other, peer in enumerate(nodes) if other != index]
-        self._pull_timeouts_s = dict.fromkeys(self._peers, DEFAULT_TIMEOUT_S)
+        self.peers = [peer for other, peer in enumerate(nodes) if other != index]
+        self._pull_timeouts_s = dict.fromkeys(self.peers, DEFAULT_TIMEOUT_S)
         # For each peer whose last pull failed: the times of the first and the last failure in a row.
         self._outages: dict[Peer, tuple[float, float]] = {}
         # The incarnation that has caught up. A higher one in the crash vector supersedes it.
@@ -87,8 +82,8 @@ class StorageNode:
         self._chosen_incarnation: int | None = None
         # What peers have announced. It exceeds the stored vector while writes fail.
         self._announced_vector: CrashVector = (0, 0, 0)
-        self._repair = LogRepair(self.log, self._peers, self._pull_page, self._read_entry, self._revoke_votes)
-        self._is_verifying = False
+        self._repair = LogRepair(self.log, self.peers, self._pull_page, self._read_entry, self._revoke_votes)
+        self.is_verifying = False
         self.pruner = Pruner(self.log, self._builds)
 
     @property
@@ -149,7 +144,7 @@ class StorageNode:
             problems=self._list_problems(),
             disk_state=self._get_disk_state(),
             is_vector_durable=self.crash_vector == store.crash_vector,
-            is_verifying=self._is_verifying,
+            is_verifying=self.is_verifying,
             pruned_generation=self.pruner.completed_generation,
             is_pruning=self.pruner.is_due(),
             revoked=self._exclusion.revoked,
@@ -173,20 +168,6 @@ class StorageNode:
         if len(entries) < len(positions):
             raise RequestError(404, f"storage node {self.index} lacks a requested entry")
         return entries
-
-    async def maintain_data(self) -> None:
-        """Catch up, repair and scrub until cancelled."""
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._scrub_periodically())
-            group.create_task(self._seal_periodically())
-            group.create_task(self._prune_periodically())
-            for peer in self._peers:
-                group.create_task(self._repair_periodically(peer))
-            while True:
-                self.log.require_database()
-                with self._postpone_on_failure():
-                    await (self.repair_log() if self.is_ready else self.catch_up())
-                await asyncio.sleep(CATCH_UP_RETRY_S)
 
     async def catch_up(self) -> None:
         """Become ready. The disk may be old, empty or corrupt, so only the peers hold all saved data."""
@@ -261,6 +242,11 @@ class StorageNode:
         if other in reply.down_nodes:
             await self._exclude_peer(other_peer, self._exclusion.down_incarnations.get(other, 0))
 
+    async def repair_builds(self, peer: Peer) -> None:
+        """Verify the builds whose files have changed, and fetch the missing ones, from `peer` if possible."""
+        await self._builds.inventory.verify_changed_builds()
+        await self._builds.fetch_missing_builds([], [peer, self._get_other_peer(peer)])
+
     async def prune_data(self) -> None:
         """Free what the latest prune allows."""
 
@@ -271,16 +257,14 @@ class StorageNode:
             ):
                 raise UnavailableError(f"storage nodes {self.index} and {reply.node} are no majority")
 
-        await self.pruner.prune_data(
-            lambda: call_hedged(self._peers, pull_from_ready_peer, DEFAULT_TIMEOUT_S)
-        )
+        await self.pruner.prune_data(lambda: call_hedged(self.peers, pull_from_ready_peer, DEFAULT_TIMEOUT_S))
 
     async def hand_over_data(self) -> None:
         """Before a stop: if one peer is down, let the other take all data, so that this node can return."""
         if self.is_ready:
             with suppress(UnavailableError, RequestError):
                 await call_hedged(
-                    self._peers,
+                    self.peers,
                     lambda peer: peer.post("/v1/handover", self.index, bool, HANDOVER_TIMEOUT_S),
                     0,
                 )
@@ -303,7 +287,7 @@ class StorageNode:
             store = self.log.store
             await self._repair.verify_structure()
             for sizes in (self.blobs.verify_blobs(), self.log.verify_segments()):
-                self._is_verifying |= not await _consume_sizes(sizes, MAX_START_VERIFICATION_SIZE)
+                self.is_verifying |= not await _consume_sizes(sizes, MAX_START_VERIFICATION_SIZE)
             await self.log.verify_rows(SCRUB_STEP_SIZE if self.is_ready else PAGE_SIZE, 0.0)
             self._repair.verified_store = store
             await self._repair.repair_entries()
@@ -315,7 +299,7 @@ class StorageNode:
             async for size in sizes:
                 await asyncio.sleep(SCRUB_STEP_INTERVAL_S * max(1, size / SCRUB_FILE_STEP_SIZE))
         await self.log.verify_rows(SCRUB_STEP_SIZE, SCRUB_STEP_INTERVAL_S)
-        self._is_verifying = False
+        self.is_verifying = False
 
     def _is_current(self, incarnation: int | None) -> bool:
         return incarnation == self.crash_vector[self.index] > self._exclusion.revoked[self.index]
@@ -343,7 +327,7 @@ class StorageNode:
 
     async def _find_sources(self) -> list[Peer]:
         """Merge the crash vectors of, and return, both peers, or one that holds all saved data."""
-        pulls = [asyncio.create_task(self._pull_page(peer, None)) for peer in self._peers]
+        pulls = [asyncio.create_task(self._pull_page(peer, None)) for peer in self.peers]
         try:
             for pull in asyncio.as_completed(pulls):
                 with suppress(UnavailableError):
@@ -352,7 +336,7 @@ class StorageNode:
             await asyncio.gather(*pulls)
         finally:
             cancel_futures(pulls)
-        return self._peers
+        return self.peers
 
     def _revoke_votes(self) -> None:
         self._incarnation = self._chosen_incarnation = None
@@ -417,7 +401,7 @@ class StorageNode:
                 self._append_entries([Entry(stream, index, TOMBSTONE_DATA)])
 
     def _get_other_peer(self, peer: Peer) -> Peer:
-        return self._peers[1 - self._peers.index(peer)]
+        return self.peers[1 - self.peers.index(peer)]
 
     async def _pull_page(
         self, peer: Peer, cursors: Lengths | None, build_hashes: Sequence[int] = ()
@@ -454,56 +438,6 @@ class StorageNode:
         with self.log.use_store() as store:
             store.set_disk_state(self._get_disk_state())
             store.merge_crash_vector(self._announced_vector)
-
-    async def _repair_periodically(self, peer: Peer) -> None:
-        while True:
-            await asyncio.sleep(REPAIR_INTERVAL_S)
-            if self.is_ready:
-                with self._postpone_on_failure():
-                    await self.repair_from_peer(peer)
-                with self._postpone_on_failure():
-                    await self._builds.inventory.verify_changed_builds()
-                    await self._builds.fetch_missing_builds([], [peer, self._get_other_peer(peer)])
-
-    async def _seal_periodically(self) -> None:
-        while True:
-            await asyncio.sleep(SEAL_INTERVAL_S)
-            if self.is_ready:
-                with self._postpone_on_failure():
-                    await self.log.seal_entries()
-
-    async def _prune_periodically(self) -> None:
-        while True:
-            await asyncio.sleep(SEAL_INTERVAL_S)
-            if self.is_ready and self.pruner.is_due():
-                started_at = time.monotonic()
-                with self._postpone_on_failure():
-                    await self.prune_data()
-                    continue
-                # A pass that keeps failing at its end must not occupy the node.
-                await asyncio.sleep(4 * (time.monotonic() - started_at))
-
-    async def _scrub_periodically(self) -> None:
-        due_at = time.monotonic() + SCRUB_INTERVAL_S
-        while True:
-            await asyncio.sleep(min(SCRUB_INTERVAL_S, SEAL_INTERVAL_S))
-            if time.monotonic() >= due_at or (self._is_verifying and self.is_ready):
-                with self._postpone_on_failure():
-                    await self.scrub_data()
-                    due_at = time.monotonic() + SCRUB_INTERVAL_S
-
-    @contextmanager
-    def _postpone_on_failure(self) -> Iterator[None]:
-        try:
-            with self.log.record_write_error():
-                yield
-        except (UnavailableError, RequestError) as error:
-            _logger.debug("maintenance postponed: %s", error)
-        except OSError as error:
-            # A write that finds no space has logged that itself.
-            _logger.log(
-                logging.DEBUG if is_disk_full(error) else logging.ERROR, "maintenance postponed: %s", error
-            )
 
 
 async def _consume_sizes(sizes: AsyncIterator[int], max_size: int) -> bool:

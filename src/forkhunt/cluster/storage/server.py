@@ -14,6 +14,7 @@ from prometheus_client import Metric
 
 from forkhunt.cluster.config import STORAGE_COUNT, Cluster
 from forkhunt.cluster.host import disk
+from forkhunt.cluster.storage.maintenance import maintain_data
 from forkhunt.cluster.storage.messages import ExchangeRequest, PullRequest
 from forkhunt.cluster.storage.node import StorageNode
 from forkhunt.cluster.streams import Position
@@ -38,7 +39,7 @@ async def serve_storage(cluster: Cluster, index: int, directory: Path, listener:
         try:
             async with serve_routes(_create_routes(node), listener, tls, msgspec.msgpack, MAX_BODY_SIZE):
                 try:
-                    await node.maintain_data()
+                    await maintain_data(node)
                 except asyncio.CancelledError:
                     await node.hand_over_data()
                     raise
