@@ -34,6 +34,8 @@ _FEATURE_LENGTH: Final = 4
 _HASH_MULTIPLIER: Final = np.uint64(0x2545F4914F6CDD1D)
 _WORD: Final = re.compile(rb"\w+|[^\w\s]")
 _VERSION: Final = re.compile(r"\d+(\.\d+)+")
+# A path such as go.etcd.io/etcd starts like a package of the standard library.
+_GO_MODULE: Final = re.compile(r"[\w-]+(\.[\w-]+)+/")
 _MAX_NESTED_SIZE: Final = 1 << 30
 
 # The name of a function, and a number for each of its instructions.
@@ -136,7 +138,7 @@ def _describe_executable(path: str, content: bytes, elf: Elf) -> Iterator[Code]:
     end = max(segment.address + segment.memory_size for segment in elf.segments)
     addresses = range(0) if elf.is_relocatable else range(elf.segments[0].address, end + 1)
     for start, end, symbol in table.functions:
-        if not is_library_function(symbol):
+        if _GO_MODULE.match(symbol) or not is_library_function(symbol):
             yield symbol, _describe_instructions(table.read_code(start, end), start, names, addresses)
     for start, end in () if table.functions else elf.code_ranges:
         yield "/" + _VERSION.sub("", path), _describe_instructions(content[start:end], start, {}, addresses)
