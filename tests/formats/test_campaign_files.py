@@ -78,7 +78,7 @@ def test_equivalent_spellings_give_an_equal_campaign(campaign_path, text):
         ('"72h"', '"72h"\nscenarios = 5', ":4: scenarios: set either duration or scenarios"),
         ('"72h"', '"72h"\nDuration = "1h"', "occurs twice"),
         ('"72h"', '"72h', "line 3"),
-        ('= "72h"', '=\u00a0"72h"', r"line 3.*'duration =\\xa0"),
+        ('= "72h"', '=\u00a0"72h"', r"line 3.*'duration =\\xa0.*U\+00A0 \(no-break space\)"),
         ("runtime =", "runtme =", ":10: builds.rust.runtme: unknown key"),
         ('"wasm"\n', '"native"\n', ":9: builds.rust.path: .* is not a native build"),
         ("builds.rust", "builds.GO", "the client name occurs twice"),

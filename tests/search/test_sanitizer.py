@@ -1,5 +1,6 @@
 """A build's sanitized variant traps at memory errors that change none of the build's outputs."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -29,6 +30,11 @@ def test_only_the_sanitized_variant_traps(build_clients, load_engine, amount):
     failures = simulator.run(structs.replace(scenario, sanitized=True)).failures
     expected_lines = ["trap: unreachable in move_funds"] if amount else []
     assert [failure.message.splitlines()[0] for failure in failures] == expected_lines
+    # The compiler checks an array's bounds itself, without the runtime.
+    for failure in failures if amount < 5 else ():
+        assert re.search(
+            r"^log: invalid (read|write) of size \d+ at address 0x[0-9a-f]+$", failure.message, re.M
+        )
 
 
 def test_search_reports_an_unchecked_index_with_a_scenario_that_replays(build_clients, load_engine):

@@ -2,9 +2,11 @@
  * The Makefile has the flags that it needs. Memory holds the stack, the shadow, the globals and the
  * heap, in that order. A shadow byte describes 8 bytes: 0 if all are valid, N if the first N are,
  * and a negative value if none is. */
+#include <stdbool.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#include <wasi/api.h>
 
 #pragma clang attribute push(__attribute__((no_sanitize("kernel-address"))), apply_to = function)
 
@@ -47,9 +49,37 @@ static void mark_range(uintptr_t address, size_t size, size_t capacity) {
     }
 }
 
+static void log_text(const char *text, size_t length) {
+    __wasi_ciovec_t vector = {(const uint8_t *)text, length};
+    __wasi_size_t written_length;
+    (void)__wasi_fd_write(2, &vector, 1, &written_length);
+}
+
+#define LOG_LITERAL(text) log_text(text, sizeof(text) - 1)
+
+static void log_number(uintptr_t value, unsigned base) {
+    char digits[10];
+    size_t start = sizeof(digits);
+    do {
+        digits[--start] = "0123456789abcdef"[value % base];
+    } while ((value /= base) != 0);
+    log_text(digits + start, sizeof(digits) - start);
+}
+
+/* A trap has no message, but a client failure quotes the last line of the log. */
+static __attribute__((noinline)) void log_access(uintptr_t address, size_t size, bool is_write) {
+    is_write ? LOG_LITERAL("invalid write of size ") : LOG_LITERAL("invalid read of size ");
+    log_number(size, 10);
+    LOG_LITERAL(" at address 0x");
+    log_number(address, 16);
+    address < FIRST_VALID_ADDRESS ? LOG_LITERAL(", through a null pointer\n") : LOG_LITERAL("\n");
+}
+
 /* The prefix `__` keeps a function out of the first line of a client failure. */
-void __asan_loadN(uintptr_t address, size_t size) {
+static void __check_access(uintptr_t start, size_t size, bool is_write) {
+    uintptr_t address = start;
     if (size != 0 && address < FIRST_VALID_ADDRESS) {
+        log_access(start, size, is_write);
         __builtin_trap();
     }
     uintptr_t end = address + size < CHECKED_END ? address + size : CHECKED_END;
@@ -57,17 +87,20 @@ void __asan_loadN(uintptr_t address, size_t size) {
         uintptr_t granule = address - address % GRANULE_SIZE;
         int8_t valid_size = *get_shadow(granule);
         if (valid_size != 0 && (intptr_t)(end - granule) > valid_size) {
+            log_access(start, size, is_write);
             __builtin_trap();
         }
         address = granule + GRANULE_SIZE;
     }
 }
 
-void __asan_storeN(uintptr_t address, size_t size) { __asan_loadN(address, size); }
+void __asan_loadN(uintptr_t address, size_t size) { __check_access(address, size, false); }
+
+void __asan_storeN(uintptr_t address, size_t size) { __check_access(address, size, true); }
 
 #define DEFINE_CHECKS(size)                                                                        \
-    void __asan_load##size(uintptr_t address) { __asan_loadN(address, size); }                     \
-    void __asan_store##size(uintptr_t address) { __asan_loadN(address, size); }
+    void __asan_load##size(uintptr_t address) { __check_access(address, size, false); }            \
+    void __asan_store##size(uintptr_t address) { __check_access(address, size, true); }
 DEFINE_CHECKS(1)
 DEFINE_CHECKS(2)
 DEFINE_CHECKS(4)

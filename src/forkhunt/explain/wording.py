@@ -62,7 +62,7 @@ _BLAME_REASONS: Final[dict[BlameBasis, str]] = {
     "substitution": "a cluster of only that build has the problem",
 }
 _STALL_REASONS: Final[dict[StallReason, str]] = {
-    "protocol": "",
+    "protocol": "no build is shown to be at fault: ",
     "specific": "whether the cluster finishes depends on its builds: ",
     "halt": "every build halts without any fault: ",
     "incompatible": "each build finishes alone, but together they halt without any fault: ",

@@ -3,6 +3,7 @@
 import json
 import re
 import tomllib
+import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -72,9 +73,15 @@ def _parse_text(text: str, *, is_json: bool) -> dict[str, Any]:
 
 
 def _quote_line(text: str, error: ValueError) -> str:
-    """Quote the line that `error` names, in ASCII so that a typographic quote or space shows."""
-    position = re.search(r"line (\d+),? column \d+(\)| \(char \d+\))$", str(error))
-    return ": " + ascii(text.split("\n")[int(position[1]) - 1][:_MAX_QUOTE_LENGTH]) if position else ""
+    """Quote the line that `error` names, and name a typographic quote or space at its column."""
+    if not (position := re.search(r"line (\d+),? column (\d+)(\)| \(char \d+\))$", str(error))):
+        return ""
+    line = text.split("\n")[int(position[1]) - 1]
+    quote, character = f": {line[:_MAX_QUOTE_LENGTH]!a}", line[int(position[2]) - 1 :][:1]
+    if character.isascii():
+        return quote
+    name = unicodedata.name(character, "unnamed").lower()
+    return f"{quote}; that column has U+{ord(character):04X} ({name}), where only ASCII is valid"
 
 
 def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

@@ -152,7 +152,11 @@ async def serve_routes(
             if not is_server and not get_bucket(identity.name, request.remote).take_token():
                 raise RequestError(429, f"more than {REQUESTS_PER_SECOND} requests a second")
             if identity.role not in route.roles:
-                raise RequestError(403, f"role {identity.role} cannot {route.method} {request.path}")
+                roles = " or ".join(sorted(route.roles))
+                message = (
+                    f"role {identity.role} cannot {route.method} {request.path}, which needs the role {roles}"
+                )
+                raise RequestError(403, message)
             if route.max_upload_size and (request.content_length or 0) > route.max_upload_size:
                 raise RequestError(413, f"the request exceeds the limit of {route.max_upload_size} bytes")
             reply = await route.handler(call := Call(request, identity, codec, {}))
