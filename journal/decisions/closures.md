@@ -58,6 +58,9 @@ takes one release as the faulty one, a later one as the accepted one, and a thir
 | Releases | Descendants that contain the change | Ancestors that do, as stand-ins for branches | Functions that differ | Stored | CPU for one comparison |
 |---|---|---|---|---|---|
 | NATS 2.10.20 to 2.10.26 | 9 of 9 | 0 of 9 | 223 to 808 | 20 to 38 kB | 3.8 to 4.7 s |
+| etcd 3.5.14 to 3.5.19 | 7 of 7 | 0 of 7 | 3 to 494 | 0.3 to 30 kB | 6.2 to 7.0 s |
+
+The first run on etcd got 3 of 14 wrong: `go.etcd.io/...` matched the pattern for Go's standard package `go`, so etcd's own code was left out.
 
 A closure can come after the test of a later release. So a test also gets the changes that are still open, and reports those that its builds contain as
 `equivalent_keys`.

@@ -1,6 +1,7 @@
 """Limits in core-hours, and workers that come and go."""
 
 import json
+import re
 import subprocess
 import sys
 
@@ -102,6 +103,23 @@ def test_estimate_follows_a_smaller_fleet():
     samples = list_estimates(simulation, simulation.base, 1000)
     assert all(estimate == pytest.approx(actual, rel=0.2) for estimate, actual in samples[120:-120])
     assert len(samples) > 500
+
+
+def test_activity_says_why_a_duration_advances_slowly():
+    simulation = Simulation(3, 1, duration_s=3600)
+    cluster, estimator, activities = simulation.cluster, TimeEstimator(simulation.cluster.state), []
+    for _ in range(2):
+        for _ in range(100):
+            simulation.run_seconds(2)
+            estimator.add_samples(cluster.now)
+        activities.append(
+            add_progress(cluster.state, cluster.get_status(simulation.base), estimator).activity
+        )
+        simulation.workers = dict(list(simulation.workers.items())[:1])
+    assert activities[0] == "searching"
+    assert re.search(
+        r"counts completed work, and it now gets [01]\.\d of its peak of 3 executors", activities[1]
+    )
 
 
 def test_worker_deletes_the_builds_that_it_used_least_recently(cluster, monkeypatch):

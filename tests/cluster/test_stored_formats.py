@@ -34,6 +34,7 @@ CHECKS = VERSION_1.with_name("version-1-checks")
 RETIREMENT = VERSION_1.with_name("version-1-retirement")
 PRUNED = VERSION_1.with_name("version-2")
 EVENTS = VERSION_1.with_name("version-2-events")
+LABELS = VERSION_1.with_name("version-2-labels")
 
 
 def remove_kept_batches(state: CoordinatorState) -> set[tuple[str, str, int, int]]:
@@ -67,6 +68,7 @@ def test_fixtures_have_every_record_type():
         *read_entries(RETIREMENT),
         *read_entries(PRUNED),
         *read_entries(EVENTS),
+        *read_entries(LABELS),
     ]
     record_types = {type(records.decode_entry(entry).record) for entry in entries}
     assert record_types == set(typing.get_args(records.LogRecord))

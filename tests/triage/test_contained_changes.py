@@ -114,5 +114,7 @@ def test_build_contains_a_change_of_its_data_files(create_build, is_nested):
 def test_go_module_is_not_taken_for_the_standard_library(create_build):
     old, new = (create_build(macros) for macros in ("", "FIX"))
     for build in (old, new):
-        subprocess.run(["objcopy", "--redefine-sym", "apply=go.example.org/node.apply", build.path], check=True)
+        subprocess.run(
+            ["objcopy", "--redefine-sym", "apply=go.example.org/node.apply", build.path], check=True
+        )
     assert "go.example.org/node.apply" in compare_code(load_build(old.path), load_build(new.path))

@@ -11,7 +11,7 @@ from forkhunt.cli import output
 from forkhunt.cluster.admin import campaigns
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.redaction import redact_status
-from forkhunt.cluster.admin.text import format_progress, format_verdict
+from forkhunt.cluster.admin.text import format_activity, format_campaign_line, format_progress, format_verdict
 from forkhunt.cluster.api import CampaignStatus
 
 app = typer.Typer()
@@ -29,10 +29,11 @@ def start_campaign(
     core_hours: options.CoreHoursOption = None,
     seed: options.SeedOption = None,
     strategy: options.StrategyOption = None,
+    name: options.NameOption = None,
     as_json: output.JsonOption = False,
 ) -> None:
     """Upload the builds, start the campaign and print its id. An equal campaign is not started twice."""
-    spec, builds = campaigns.load_spec(path, duration, scenario_count, seed, strategy, core_hours)
+    spec, builds = campaigns.load_spec(path, duration, scenario_count, seed, strategy, core_hours, name)
     status = client.start_campaign(spec, builds)
     if status.close_reason is not None:
         output.print_progress("this campaign has already closed; another seed starts a new one")
@@ -95,7 +96,7 @@ def revive_campaign(
 def list_campaigns(client: ClusterClient, as_json: output.JsonOption = False) -> None:
     """List the campaigns, oldest first."""
     statuses = list(map(_select_details, client.list_campaigns()))
-    lines = [f"{status.id}  {status.verdict.verdict:<10}  {format_progress(status)}" for status in statuses]
+    lines = map(format_campaign_line, statuses)
     output.print_result({"campaigns": statuses}, "\n".join(lines) or "no campaigns", as_json)
 
 
@@ -105,5 +106,12 @@ def _select_details(status: CampaignStatus, shows_details: bool = False) -> Camp
 
 def _print_status(status: CampaignStatus, as_json: bool, shows_details: bool = False) -> None:
     status = _select_details(status, shows_details)
-    text = f"{status.id}\n{format_progress(status)}\nverdict: {format_verdict(status.verdict)}"
+    text = "\n".join(
+        [
+            status.id,
+            format_progress(status),
+            *[format_activity(status)] * (not status.is_settled),
+            f"verdict: {format_verdict(status.verdict)}",
+        ]
+    )
     output.print_result(status, text, as_json)

@@ -61,6 +61,9 @@ CoreHoursOption = Annotated[
 SeedOption = Annotated[
     int | None, typer.Option("--seed", min=0, max=MAX_SEED, help="The seed of the search.")
 ]
+NameOption = Annotated[
+    str | None, typer.Option("--name", help="What lists and reports call the campaign, as in v2.1-rc1.")
+]
 StrategyOption = Annotated[
     str | None, typer.Option("--strategy", metavar="NAME", help=f"One of {', '.join(get_args(Strategy))}.")
 ]

@@ -15,6 +15,7 @@ from forkhunt.cluster.admin.text import format_earlier_report, format_finding, f
 from forkhunt.cluster.api import BuildSet, Decision, DecisionAction, DecisionRequest, is_report_id
 from forkhunt.explain.wording import convert_cause, format_evidence, format_stored_values
 from forkhunt.files.bundle import BUNDLE_SUFFIX
+from forkhunt.model.campaign import Labels
 
 app = typer.Typer()
 
@@ -63,7 +64,7 @@ def show_finding(
         f"deviation: {cause['deviation']}",
         f"trigger: {', '.join(cause['trigger']) or 'none'}",
         *(f"finalized by {', '.join(clients)}: {value}" for value, clients in split),
-        *_format_builds(detail.build_set),
+        *_format_builds(detail.build_set, detail.finding.labels),
         f"replayed by: {', '.join(detail.confirmed_by)}",
         *(f"occurrence: {key}{' (shown)' * (key == detail.occurrence)}" for key in detail.occurrences),
         *map(_format_decision, detail.decisions),
@@ -200,15 +201,16 @@ def _show_report(client: ClusterClient, report_id: str, as_json: bool) -> None:
     detail = client.get_report(report_id)
     lines = [
         f"{detail.id} ({detail.report.kind}): {detail.report.message}",
-        *_format_builds(detail.build_set),
+        *_format_builds(detail.build_set, detail.labels),
         *([f"client: {detail.report.client}"] if detail.report.client else []),
         *([f"ticket: {detail.ticket}"] if detail.ticket else []),
     ]
     output.print_result(detail, "\n".join(lines), as_json)
 
 
-def _format_builds(build_set: BuildSet) -> list[str]:
-    return [f"build {name}: {build.digest}" for name, build in build_set.builds.items()]
+def _format_builds(build_set: BuildSet, labels: Labels) -> list[str]:
+    lines = [f"build {labels.format_build(name)}: {build.digest}" for name, build in build_set.builds.items()]
+    return [f"campaign: {labels.name}", *lines] if labels.name else lines
 
 
 def _make_decision(

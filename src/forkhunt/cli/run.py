@@ -57,6 +57,7 @@ def run_campaign_file(
     core_hours: options.CoreHoursOption = None,
     seed: options.SeedOption = None,
     strategy: options.StrategyOption = None,
+    name: options.NameOption = None,
     engine: options.EngineOption = DEFAULT_ENGINE,
     shows_details: output.DetailsOption = False,
     as_json: output.JsonOption = False,
@@ -79,6 +80,7 @@ def run_campaign_file(
         strategy,
         engine,
         core_hours=core_hours,
+        name=name,
         shows_details=shows_details,
     )
     if sys.stdout.isatty():
@@ -105,10 +107,11 @@ def run_with_progress(
     engine: str = DEFAULT_ENGINE,
     *,
     core_hours: float | None = None,
+    name: str | None = None,
     shows_details: bool = False,
 ) -> CampaignResult:
     """Run the campaign file at `path` on a local cluster, with progress on stderr."""
-    spec, builds = load_spec(path, duration, scenario_count, seed, strategy, core_hours)
+    spec, builds = load_spec(path, duration, scenario_count, seed, strategy, core_hours, name)
     if (spec.duration_s, spec.scenario_limit, spec.core_hours) == (None, None, None):
         raise InputError(
             f"{path} sets neither duration nor scenarios; give --duration, --scenarios or --core-hours"

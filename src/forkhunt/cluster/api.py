@@ -11,7 +11,7 @@ from msgspec import Meta, Struct, structs
 
 from forkhunt.cluster.timeline import Bucket
 from forkhunt.model.build import Build, RuntimeName
-from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, CoreHours, GateOptions
+from forkhunt.model.campaign import MAX_DURATION_S, MAX_SEED, CoreHours, GateOptions, Labels
 from forkhunt.model.coverage import CodeSet
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Cause, Report, ReportKind, Reproduction
@@ -97,7 +97,10 @@ class BuildSet(Record):
 
 
 class CampaignSpec(Record):
-    """Everything that defines a campaign. Without a limit, it runs until it is stopped."""
+    """Everything that defines a campaign. Without a limit, it runs until it is stopped.
+
+    `labels` are only shown. Starting the campaign again with others replaces them.
+    """
 
     build_set: BuildSet
     duration_s: Annotated[float, Meta(gt=0, le=MAX_DURATION_S)] | None = None
@@ -106,6 +109,7 @@ class CampaignSpec(Record):
     search: SearchOptions = SearchOptions()
     gate: GateOptions = GateOptions()
     core_hours: CoreHours | None = None
+    labels: Labels = Labels()
 
     def get_id(self) -> str:
         """Return the campaign's id. Starting an equal campaign again therefore resumes it."""
@@ -223,6 +227,7 @@ class Verdict(Struct):
     owners: dict[str, tuple[str, ...]] = {}
     # By the id of any item that the verdict names: the URL of its ticket, if it has one.
     tickets: dict[str, str] = {}
+    labels: Labels = Labels()
 
 
 class CampaignStatus(Struct):
@@ -284,6 +289,8 @@ class Finding(Struct):
     # At least one of `clients` is at fault, but the evidence does not tell which.
     is_tie: bool = False
     ticket: str | None = None
+    # Of the campaign on whose builds the shown forms were saved.
+    labels: Labels = Labels()
 
 
 class FindingPage(Struct):
@@ -381,6 +388,7 @@ class ReportDetail(Struct):
     report: Report
     build_set: BuildSet
     ticket: str | None = None
+    labels: Labels = Labels()
 
 
 class SubmitRequest(Record):

@@ -4,6 +4,8 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
+from forkhunt.model.campaign import Labels
+
 FIRST_CURSOR: Final = "start"
 LATEST_CURSOR: Final = "latest"
 
@@ -31,6 +33,7 @@ class Event(Struct):
     ticket: str | None
     created_at: float
     text: str
+    labels: Labels = Labels()
 
 
 class EventPage(Struct):

@@ -21,6 +21,7 @@ from forkhunt.cluster.tasks import (
 )
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.files.migrations import decode_stored
+from forkhunt.model.campaign import Labels
 from forkhunt.model.code_path import CodePath
 from forkhunt.model.coverage import Coverage
 from forkhunt.model.errors import UnavailableError
@@ -118,6 +119,14 @@ class CampaignStarted(BaseRecord):
     # The digest keys that were `clean`, and the `count_evidence` of its builds (gate/later_campaigns.py).
     clean_keys: tuple[str, ...] = ()
     initial_evidence_count: int = 0
+
+
+class CampaignLabeled(BaseRecord):
+    """`sequence_number` exceeds that of every such record of `campaign` that its writer knew."""
+
+    campaign: str
+    labels: Labels
+    sequence_number: int
 
 
 class CampaignClosed(BaseRecord):
@@ -488,6 +497,7 @@ class LogPruned(BaseRecord):
 LogRecord = (
     Payload
     | CampaignStarted
+    | CampaignLabeled
     | CampaignClosed
     | UnitIssued
     | TaskAdded

@@ -181,6 +181,7 @@ def convert_explanation(opened: OpenBundle, explanation: Explanation) -> dict[st
     bundle, report = opened.bundle, opened.bundle.report
     return convert_result(explanation.result, explanation.divergence) | {
         "finding_id": bundle.finding_id,
+        "labels": bundle.labels,
         "cause": bundle.cause and convert_cause(bundle.cause),
         "locations": bundle.cause.locations if bundle.cause else (),
         "report": report
@@ -302,11 +303,12 @@ def _describe_violation(
 
 def _format_heading(opened: OpenBundle, report_message: str) -> TextSection:
     bundle = opened.bundle
+    labels = [f"Found in {bundle.labels.format_text()}."] if bundle.labels else []
     if bundle.report is not None:
         # The outcome has the rest of a failure's message.
         return TextSection(
             f"Report ({bundle.report.kind}): {report_message.partition(chr(10))[0]}",
-            format_evidence(bundle.report.cause) if bundle.report.cause else [],
+            [*labels, *(format_evidence(bundle.report.cause) if bundle.report.cause else [])],
         )
     if bundle.cause is None:
         return TextSection(
@@ -314,7 +316,7 @@ def _format_heading(opened: OpenBundle, report_message: str) -> TextSection:
         )
     return TextSection(
         f"{bundle.finding_id or bundle.cause.signature}: {bundle.cause.summary}",
-        format_evidence(bundle.cause),
+        [*labels, *format_evidence(bundle.cause)],
     )
 
 

@@ -36,8 +36,11 @@ def describe_replay(opened: OpenBundle, replay: Replay) -> tuple[dict[str, Any],
         "replay_count": replay_count,
         "reproduced_count": reproduced_count,
         "own_builds": is_own_builds,
+        "labels": opened.bundle.labels,
     }
     lines = format_result(result, opened.scenario, opened.protocol)
+    if opened.bundle.labels:
+        lines.insert(0, f"The bundle is from {opened.bundle.labels.format_text()}.")
     if result.ending != "stopped":
         lines.append(f"Reproduced in {reproduced_count} of {replay_count} replays.")
     elif is_own_builds and opened.reproduction and not output["diverged"]:

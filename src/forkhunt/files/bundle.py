@@ -21,7 +21,7 @@ from forkhunt.files.atomic_file import commit_file, create_temporary_file
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.migrations import decode_stored
 from forkhunt.model.build import RUNTIMES_BY_MAGIC_NUMBER, Build, RuntimeName
-from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS
+from forkhunt.model.campaign import MAX_BUILD_SIZE, MAX_BUILDS, Labels
 from forkhunt.model.errors import InputError
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.scenario import Record
@@ -56,6 +56,7 @@ class Bundle:
     cause: Cause | None = None
     finding_id: str | None = None
     report: Report | None = None
+    labels: Labels | None = None
 
     def __post_init__(self) -> None:
         if (self.original is None) == (self.report is None):
@@ -95,6 +96,7 @@ class _Manifest(Record, kw_only=True):
     cause: Cause | None = None
     finding_id: str | None = None
     report: Report | None = None
+    labels: Labels | None = None
 
 
 _SHARED_FIELDS: Final = [item.name for item in fields(Bundle) if item.name != "builds"]

@@ -25,6 +25,7 @@ MIN_DAEMON_NODES: Final = 3
 MAX_SEED: Final = (1 << 63) - 1
 MAX_DURATION_S: Final = 365 * 86_400
 MAX_CORE_HOURS: Final = 1e9
+MAX_LABEL_LENGTH: Final = 100
 
 CLIENT_NAME: Final = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}")
 _UNIT_SECONDS: Final = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
@@ -34,6 +35,23 @@ _DURATION_TERM: Final = re.compile(
 
 CoreHours = Annotated[float, Meta(gt=0, le=MAX_CORE_HOURS)]
 Minimum = Annotated[int, Meta(ge=1, le=MAX_SEED)]
+Label = Annotated[str, Meta(min_length=1, max_length=MAX_LABEL_LENGTH)]
+
+
+class Labels(Record):
+    """The `name` of a campaign, and the `revisions` of its builds by their names. No id depends on them."""
+
+    name: Label | None = None
+    revisions: Annotated[dict[str, Label], Meta(max_length=MAX_BUILDS)] = {}
+
+    def format_build(self, name: str) -> str:
+        """Return the `name` of a build, with its revision."""
+        return f"{name}@{self.revisions[name]}" if name in self.revisions else name
+
+    def format_text(self) -> str:
+        """Return the name and each revision. It is empty without any."""
+        builds = ", ".join(map(self.format_build, sorted(self.revisions)))
+        return f"{self.name} ({builds})" if self.name and builds else self.name or builds
 
 
 class BuildFile(BuildSource):
@@ -47,6 +65,7 @@ class BuildFile(BuildSource):
     release_of: str | None = None
     client: str | None = None
     release: str | None = None
+    revision: str | None = None
 
 
 class GateOptions(Record):
@@ -67,6 +86,7 @@ class Campaign(Record, kw_only=True):
 
     version: int
     protocol: str
+    name: str | None = None
     duration: str | None = None
     scenarios: Minimum | None = None
     core_hours: CoreHours | None = None
@@ -75,6 +95,11 @@ class Campaign(Record, kw_only=True):
     execution: ExecutionOptions = ExecutionOptions()
     search: SearchOptions = SearchOptions()
     gate: GateOptions = GateOptions()
+
+    @property
+    def labels(self) -> Labels:
+        """`name` and the revisions."""
+        return Labels(self.name, {key: item.revision for key, item in self.builds.items() if item.revision})
 
     @property
     def duration_s(self) -> float | None:
@@ -105,6 +130,13 @@ def validate_client_name(name: str, path: KeyPath) -> None:
         raise FieldError(path, f"a client name has 1 to 64 ASCII letters, digits and ._+-; got {name!a}")
 
 
+def normalize_label(text: str | None, path: KeyPath) -> str | None:
+    """Return the name or revision `text`, found at `path`, without the spaces around it."""
+    if text is not None and not (0 < len(text.strip()) <= MAX_LABEL_LENGTH and text.strip().isprintable()):
+        raise FieldError(path, f"expected 1 to {MAX_LABEL_LENGTH} printable characters, got {text[:200]!a}")
+    return text and text.strip()
+
+
 def convert_campaign(document: object) -> Campaign:
     """Return the validated campaign in a parsed file. Equivalent spellings give equal campaigns."""
     table: dict[str, Any] = fold_case(convert_value(document, dict[str, Any]), Campaign)
@@ -118,6 +150,7 @@ def convert_campaign(document: object) -> Campaign:
     campaign = structs.replace(
         campaign,
         protocol=campaign.protocol.lower(),
+        name=normalize_label(campaign.name, ("name",)),
         duration=_normalize_duration(campaign),
         search=structs.replace(campaign.search, upgrades=upgrades),
     )
@@ -162,8 +195,7 @@ def _convert_description(shared: dict[str, Any] | None, override: object, path: 
 def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) -> BuildFile:
     table = fold_case(convert_value(value, dict[str, Any], path), BuildFile, path)
     override = table.pop("daemon", None)
-    if type(table.get("release")) is int:
-        table["release"] = str(table["release"])
+    table |= {key: str(table[key]) for key in ("release", "revision") if type(table.get(key)) is int}
     if "release" in table and not (
         isinstance(table["release"], str) and RELEASE_PATTERN.match(table["release"])
     ):
@@ -172,7 +204,8 @@ def _convert_build(value: object, shared: dict[str, Any] | None, path: KeyPath) 
         )
         raise FieldError((*path, "release"), message)
     build: BuildFile = convert_value(table, BuildFile, path)
-    build = structs.replace(build, sha256=validate_source(build, path))
+    revision = normalize_label(build.revision, (*path, "revision"))
+    build = structs.replace(build, sha256=validate_source(build, path), revision=revision)
     if build.client is not None:
         validate_client_name(build.client.lower(), (*path, "client"))
         build = structs.replace(build, client=build.client.lower())

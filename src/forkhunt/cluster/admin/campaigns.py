@@ -20,7 +20,7 @@ from forkhunt.cluster.api import (
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
-from forkhunt.model.campaign import MAX_CORE_HOURS, Campaign, parse_duration
+from forkhunt.model.campaign import MAX_CORE_HOURS, Campaign, normalize_label, parse_duration
 from forkhunt.model.documents import FieldError
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario, Suspend
@@ -35,8 +35,9 @@ def load_spec(
     seed: int | None = None,
     strategy: str | None = None,
     core_hours: float | None = None,
+    name: str | None = None,
 ) -> tuple[CampaignSpec, dict[str, Build]]:
-    """Return the campaign at `path` and its builds. Any limit replaces that of the file."""
+    """Return the campaign at `path` and its builds. Any limit or `name` replaces that of the file."""
     if duration is not None and scenario_count is not None:
         raise InputError("give either --duration or --scenarios, not both")
     if core_hours is not None and (duration, scenario_count) != (None, None):
@@ -63,9 +64,13 @@ def load_spec(
     ):
         _try_requests(path, campaign, builds)
     seed = campaign.seed if seed is None else seed
-    return CampaignSpec(
-        build_set, duration_s, scenario_count, seed, search, campaign.gate, core_hours
-    ), builds
+    labels = msgspec.structs.replace(
+        campaign.labels, name=normalize_label(name, ("--name",)) or campaign.name
+    )
+    spec = CampaignSpec(
+        build_set, duration_s, scenario_count, seed, search, campaign.gate, core_hours, labels
+    )
+    return spec, builds
 
 
 def _try_requests(path: Path, campaign: Campaign, builds: Mapping[str, Build]) -> None:

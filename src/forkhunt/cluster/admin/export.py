@@ -11,6 +11,7 @@ from forkhunt.cluster.api import BuildSet, is_report_id
 from forkhunt.files.bundle import Bundle, write_bundle
 from forkhunt.files.recordings import write_part
 from forkhunt.model.build import Build
+from forkhunt.model.campaign import Labels
 
 
 class Exporter:
@@ -28,11 +29,13 @@ class Exporter:
         """Write the finding or report `item_id` to `path`. The other arguments select a finding's forms."""
         if is_report_id(item_id):
             detail = self._client.get_report(item_id)
-            bundle = self._create_bundle(detail.build_set, report=detail.report)
+            bundle = self._create_bundle(detail.build_set, detail.labels, report=detail.report)
         else:
             finding = self._client.get_finding(item_id, campaign, occurrence)
             forms = {"original": finding.original, "minimized": finding.minimized}
-            bundle = self._create_bundle(finding.build_set, cause=finding.cause, finding_id=item_id, **forms)
+            bundle = self._create_bundle(
+                finding.build_set, finding.finding.labels, cause=finding.cause, finding_id=item_id, **forms
+            )
         self._write_bundle(path, bundle)
 
     def export_check_bundle(self, item_id: str, path: Path) -> None:
@@ -40,7 +43,10 @@ class Exporter:
         detail = self._client.get_check_item(self._check or "", item_id)
         forms = {"original": detail.minimized, "minimized": detail.minimized}
         self._write_bundle(
-            path, self._create_bundle(detail.build_set, cause=detail.cause, report=detail.report, **forms)
+            path,
+            self._create_bundle(
+                detail.build_set, Labels(), cause=detail.cause, report=detail.report, **forms
+            ),
         )
 
     def _write_bundle(self, path: Path, bundle: Bundle) -> None:
@@ -56,7 +62,8 @@ class Exporter:
                 self._paths[build.digest] = self._directory / build.digest
         return build_set.locate_builds(self._paths)
 
-    def _create_bundle(self, build_set: BuildSet, **content: Any) -> Bundle:
+    def _create_bundle(self, build_set: BuildSet, labels: Labels, **content: Any) -> Bundle:
+        content["labels"] = labels if labels.format_text() else None
         builds = self.download_builds(build_set)
         return Bundle(
             protocol=build_set.protocol, protocol_version=build_set.protocol_version, builds=builds, **content

@@ -178,7 +178,7 @@ def _create_file_query(client: ClusterClient, path: Path, accepts_related: bool)
             differences = ", ".join(_list_differences(status.spec, expected))
             reasons.append(Reason("open", f"{status.id} has these builds, but differs in: {differences}"))
         digests = {name: build.digest for name, build in builds.items()}
-        return Verdict("incomplete", builds=digests, reasons=reasons)
+        return Verdict("incomplete", builds=digests, reasons=reasons, labels=campaign.labels)
 
     return find_file_campaign
 

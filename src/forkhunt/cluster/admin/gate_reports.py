@@ -43,8 +43,11 @@ def format_junit(report: GateReport) -> str:
     verdict = report.verdict
     suite = ElementTree.Element("testsuite", name=verdict.campaign or "forkhunt")
     properties = ElementTree.SubElement(suite, "properties")
-    for name, digest in verdict.builds.items():
-        ElementTree.SubElement(properties, "property", name=escape_text(f"build.{name}"), value=digest)
+    values = {"name": verdict.labels.name} | {f"build.{key}": item for key, item in verdict.builds.items()}
+    values |= {f"revision.{key}": item for key, item in verdict.labels.revisions.items()}
+    for name, value in values.items():
+        if value:
+            ElementTree.SubElement(properties, "property", name=escape_text(name), value=escape_text(value))
 
     def add_case(group: str, name: str, result: str | None, message: str, details: str) -> None:
         case = ElementTree.SubElement(suite, "testcase", classname=f"forkhunt.{group}", name=name)
@@ -83,7 +86,8 @@ def format_markdown(report: GateReport) -> str:
     verdict, status = report.verdict, report.status
     blocks = [f"# Release gate: {verdict.verdict}"]
     if status:
-        blocks.append(f"Campaign `{status.id}`, {format_progress(status)}.")
+        name = f" ({_format_cell(verdict.labels.name)})" if verdict.labels.name else ""
+        blocks.append(f"Campaign `{status.id}`{name}, {format_progress(status)}.")
     blocks += _format_table(
         "Reasons",
         ["Reason", "Next step"],
@@ -137,7 +141,11 @@ def format_markdown(report: GateReport) -> str:
         ["Item", "Clients", "Admin", "Reason"],
         ([item.subject, ", ".join(item.clients), item.actor, item.reason] for item in verdict.closures),
     )
-    blocks += _format_table("Builds", ["Client", "SHA-256"], verdict.builds.items())
+    blocks += _format_table(
+        "Builds",
+        ["Client", "SHA-256", "Revision"],
+        ([name, digest, verdict.labels.revisions.get(name, "")] for name, digest in verdict.builds.items()),
+    )
     if status:
         fired_counts = sorted(status.statistics.get_fault_counts().items(), key=lambda item: -item[1])
         blocks += _format_table("Faults that fired", ["Action", "Count"], fired_counts)

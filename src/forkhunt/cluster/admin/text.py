@@ -1,6 +1,7 @@
 """Verdicts, campaigns and findings as text."""
 
 import shlex
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from msgspec import structs
@@ -94,6 +95,7 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
     `lists_items` adds the ids and owners of the findings and blocking reports, and the counts of all reports.
     """
     lines: list[str] = [verdict.verdict]
+    lines += [f"  campaign: {text}" for text in [verdict.labels.format_text()] if text]
     for reason in verdict.reasons:
         lines += [f"  {format_reason(reason)}", *[f"    next: {reason.command}"] * bool(reason.command)]
     if lists_items:
@@ -139,6 +141,24 @@ def format_progress(status: CampaignStatus) -> str:
     )
 
 
+def format_activity(status: CampaignStatus) -> str:
+    """Return a line on what an unsettled campaign is doing and how long it has left."""
+    estimate = f"; about {timedelta(seconds=round(status.remaining_s))} left" if status.remaining_s else ""
+    return status.activity + estimate
+
+
+def format_campaign_line(status: CampaignStatus) -> str:
+    """Return the line of a campaign in a list."""
+    start = datetime.fromtimestamp(status.started_at, UTC)
+    columns = (
+        status.id,
+        f"{status.verdict.verdict:<10}",
+        f"{start:%Y-%m-%d %H:%M}Z",
+        status.spec.build_set.protocol,
+    )
+    return "  ".join(filter(None, [*columns, status.spec.labels.format_text(), format_progress(status)]))
+
+
 def format_finding(finding: Finding) -> str:
     """Return two lines on a finding."""
     details = [
@@ -149,6 +169,11 @@ def format_finding(finding: Finding) -> str:
     ]
     details += [] if finding.stake_share is None else [f"{finding.stake_share:.0%} of the stake"]
     details += [f"merged into {finding.merged_into}"] if finding.merged_into else []
+    labels = structs.replace(
+        finding.labels,
+        revisions={key: value for key, value in finding.labels.revisions.items() if key in finding.clients},
+    )
+    details += [f"in {labels.format_text()}"] if labels.format_text() else []
     details += finding.inconclusive_reasons
     details += [f"ticket {finding.ticket}"] if finding.ticket else []
     status = f" ({finding.status})" if finding.status else ""

@@ -27,8 +27,17 @@ export function formatLimit({ duration_s: duration, scenario_limit: scenarioLimi
 }
 
 export function formatCampaign({ verdict, spec, started_at: start }) {
-  const builds = Object.entries(verdict.builds).map(([client, digest]) => `${client} ${digest.slice(0, 6)}`);
-  return [verdict.verdict, builds.join(", "), formatLimit(spec) + (spec.seed ? `, seed ${spec.seed}` : ""), formatDate(start)].join(" · ");
+  const builds = Object.entries(verdict.builds).map(([client, digest]) => `${client} ${getRevision(verdict.labels, client) || digest.slice(0, 6)}`);
+  const limit = formatLimit(spec) + (spec.seed ? `, seed ${spec.seed}` : "");
+  return [verdict.labels.name, verdict.verdict, spec.build_set.protocol, builds.join(", "), limit, formatDate(start)].filter(Boolean).join(" · ");
+}
+
+export const getRevision = ({ revisions = {} }, build) => (Object.hasOwn(revisions, build) ? revisions[build] : "");
+
+/** Return the campaign's name and the revisions of its builds, or "" without any. */
+export function formatLabels({ name, revisions = {} }) {
+  const builds = Object.entries(revisions).map(([build, revision]) => `${build}@${revision}`).join(", ");
+  return name && builds ? `${name} (${builds})` : name || builds;
 }
 
 export function formatLocation({ function: name, file, line }) {

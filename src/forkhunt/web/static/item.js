@@ -2,7 +2,7 @@
 
 import { fetchJson, fetchResponse, resolvePath, summarizeError } from "./api.js";
 import { createBadge, createElement, createTable, createTicketLink, getElement, setChildren } from "./dom.js";
-import { formatCount, formatLocation, formatQuantity } from "./format.js";
+import { formatCount, formatLabels, formatLocation, formatQuantity } from "./format.js";
 import { createReportRow, getGateEffect } from "./reports.js";
 import { createLink } from "./view.js";
 
@@ -146,10 +146,12 @@ export async function updateItem(requestedId, campaign, signal) {
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),
   };
   const commandRows = Object.entries(commands).flatMap(([label, command]) => [createElement("dt", label), createElement("dd", createElement("code", command))]);
+  const labels = formatLabels((detail.finding ?? detail).labels);
   const symptomRows = reports.filter((report) => report.merged_into === id).map(createReportRow);
   setChildren(
     "item-summary",
     ...(isReport ? describeReport(detail, summary, earlier, campaign.verdict) : describeFinding(detail, campaign.verdict)),
+    labels ? createElement("p.muted", `Found in ${labels}`) : "",
     ...(symptomRows.length ? [createElement("h2", "Reports with this cause"), ...symptomRows] : []),
     createElement("dl.commands", ...commandRows),
   );

@@ -1,6 +1,7 @@
 // The verdict banner. It shows a verdict only while the request that returned it is recent.
 
 import { createDisclosure, createElement, getElement, setChildren } from "./dom.js";
+import { getRevision } from "./format.js";
 import { createLink } from "./view.js";
 
 const MAX_AGE_MS = 10_000;
@@ -19,9 +20,10 @@ function formatCoverage(coverage) {
   return `${share.toFixed(1)}% of ${unit}s, ${coverage.is_growing ? "still" : "no longer"} growing`;
 }
 
-function renderBanner(name, lines) {
+function renderBanner(name, lines, campaignName = "") {
+  setChildren("campaign-name", campaignName);
   getElement("verdict").dataset.state = name;
-  document.title = `${name} · forkhunt`;
+  document.title = [name, campaignName, "forkhunt"].filter(Boolean).join(" · ");
   setChildren("verdict-name", name);
   setChildren("reasons", ...lines.map((line) => createElement("li", ...line)));
 }
@@ -63,9 +65,9 @@ export function renderVerdict(verdict, time) {
   if (verdict.closure_count > verdict.closures.length) {
     lines.push([`earlier closures that are not listed: ${verdict.closure_count - verdict.closures.length}`]);
   }
-  renderBanner(verdict.verdict, lines);
+  renderBanner(verdict.verdict, lines, verdict.labels.name);
   const builds = Object.entries(verdict.builds).flatMap(([client, digest]) => {
-    const abbreviation = createElement("dd", createElement("code", digest.slice(0, 16)));
+    const abbreviation = createElement("dd", createElement("code", getRevision(verdict.labels, client) || digest.slice(0, 16)));
     abbreviation.title = digest;
     const coverage = Object.hasOwn(verdict.coverage, client) ? formatCoverage(verdict.coverage[client]) : "";
     return [createElement("dt", client), abbreviation, createElement("dd.muted", coverage)];

@@ -65,6 +65,7 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
             islice(filter(saved.__contains__, state.finding_ids), min(len(saved), MAX_LISTED_ITEMS))
         ),
         finding_count=len(saved),
+        labels=campaign.spec.labels,
         report_counts=count_reports(state, campaign),
         waivers=heapq.nlargest(
             MAX_LISTED_ITEMS, shown_waivers, key=lambda item: (item.created_at, item.id, item.subject)

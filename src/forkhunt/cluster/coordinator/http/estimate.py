@@ -46,6 +46,12 @@ class TimeEstimator:
                 samples.clear()
             samples.append((now, seconds))
 
+    def measure_rate(self, campaign: CampaignState) -> float:
+        """Return the recent CPU seconds a second on the builds of `campaign`, or 0 if unknown."""
+        samples = self._samples.get(campaign.build_set) or [(0.0, 0.0)]
+        window_s = samples[-1][0] - samples[0][0]
+        return (samples[-1][1] - samples[0][1]) / window_s if window_s >= MIN_WINDOW_S else 0.0
+
     def estimate_remaining_s(self, status: CampaignStatus) -> float | None:
         """Return the time for the rest of the search, the rechecks and the reruns, or None if unknown."""
         campaign = self._state.campaigns[status.id]
@@ -55,10 +61,7 @@ class TimeEstimator:
             check_seconds = self._estimate_check_seconds(self._state.builds[campaign.build_set], status)
         if search_seconds is None or (status.close_reason and not check_seconds):
             return None
-        samples = self._samples.get(campaign.build_set) or [(0.0, 0.0)]
-        window_s = samples[-1][0] - samples[0][0]
-        rate = (samples[-1][1] - samples[0][1]) / window_s if window_s >= MIN_WINDOW_S else 0.0
-        planned_s = _get_planned_seconds(status)
+        rate, planned_s = self.measure_rate(campaign), _get_planned_seconds(status)
         if rate > 0:
             return (
                 max(planned_s if campaign.spec.duration_s else 0.0, search_seconds / rate)

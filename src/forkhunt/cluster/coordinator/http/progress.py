@@ -7,8 +7,10 @@ from msgspec import structs
 from forkhunt.cluster.api import CampaignStatus
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
-from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 
+# Of the peak fleet. Below this, a duration advances noticeably more slowly than real time.
+_SLOW_RATE_SHARE: Final = 0.7
 # By kind of task, in the order of display.
 _ACTIVITIES: Final = {
     "recheck": "rechecking earlier findings",
@@ -28,8 +30,18 @@ def add_progress(state: CoordinatorState, status: CampaignStatus, estimator: Tim
         progress = min(1.0, status.search_cpu_seconds / (3600 * spec.core_hours))
     elif spec.scenario_limit:
         progress = min(1.0, status.statistics.scenario_count / spec.scenario_limit)
-    status = structs.replace(status, activity=_describe_activity(state, status), progress=progress)
+    activity = _describe_activity(state, status) + _describe_slow_clock(state.campaigns[status.id], estimator)
+    status = structs.replace(status, activity=activity, progress=progress)
     return structs.replace(status, remaining_s=estimator.estimate_remaining_s(status))
+
+
+def _describe_slow_clock(campaign: CampaignState, estimator: TimeEstimator) -> str:
+    rate, peak = estimator.measure_rate(campaign), campaign.peak_fleet[1]
+    if campaign.close_reason or not campaign.spec.duration_s or not 0 < rate < _SLOW_RATE_SHARE * peak:
+        return ""
+    return (
+        f"; the duration counts completed work, and it now gets {rate:,.1f} of its peak of {peak:,} executors"
+    )
 
 
 def _describe_activity(state: CoordinatorState, status: CampaignStatus) -> str:

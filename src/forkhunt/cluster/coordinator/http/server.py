@@ -48,7 +48,7 @@ from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import Peer, connect_coordinators, connect_storage, create_session
 from forkhunt.cluster.transport.serving import Call, Route, serve_routes
 from forkhunt.cluster.webhook_file import WEBHOOK_FILE_NAME
-from forkhunt.model.campaign import MAX_BUILD_SIZE
+from forkhunt.model.campaign import MAX_BUILD_SIZE, Labels
 from forkhunt.model.finding import Report, Reproduction
 
 ADMINS: Final[tuple[Role, ...]] = ("admin",)
@@ -249,9 +249,11 @@ class Coordinator:
         report = access.restrict_report(
             await self.log.read_payload(added.report, Report), call.identity.client
         )
-        return api.ReportDetail(
-            added.id, report, self.state.builds[added.build_set].build_set, self.state.get_ticket(added.id)
+        build_set, labels = (
+            self.state.builds[added.build_set].build_set,
+            self.state.get_labels(added.build_set),
         )
+        return api.ReportDetail(added.id, report, build_set, self.state.get_ticket(added.id), labels)
 
     async def _read_finding_query(self, call: Call) -> tuple[_FindingQuery, CampaignState | None]:
         query = call.read_query(_FindingQuery)
@@ -307,11 +309,12 @@ class Coordinator:
         spec = await call.read_body(api.CampaignSpec)
         request_id = call.read_query(_StartQuery).request_id
         validation.validate_spec(spec)
+        labels, spec = spec.labels, msgspec.structs.replace(spec, labels=Labels())
         await self.log.synchronize()
         pruning.require_unpruned(self.state, spec.build_set)
         campaign_id = self.state.resolve_campaign_id(spec.get_id())
         if campaign_id in self.state.campaigns:
-            await self._resume_campaign(self.state.campaigns[campaign_id], request_id, call)
+            await self._resume_campaign(self.state.campaigns[campaign_id], labels, request_id, call)
         elif message := spec.build_set.describe_repeated_build():
             raise RequestError(400, message)
         else:
@@ -327,7 +330,7 @@ class Coordinator:
                 validation.read_releases, dict(zip(builds, paths, strict=True))
             )
             known = self.state.builds.get(build_set := spec.build_set.get_id())
-            await self._save_record(
+            self.log.append_record(
                 records.CampaignStarted(
                     campaign_id,
                     build_set,
@@ -340,9 +343,11 @@ class Coordinator:
                     tasks=create_release_tasks(self.state, spec.build_set),
                     clean_keys=gate.list_clean_keys(self.state, spec.build_set.protocol),
                     initial_evidence_count=count_evidence(self.state, known) if known else 0,
-                ),
-                call,
+                )
             )
+            if labels != Labels():
+                self.log.append_record(records.CampaignLabeled(campaign_id, labels, 1))
+            await self._save_appended_records(call)
         if self.state.prune_count:
             # A storage node can have freed a build that no record of this campaign named yet.
             await asyncio.gather(
@@ -350,8 +355,17 @@ class Coordinator:
             )
         return await self._read_status(campaign_id, call)
 
-    async def _resume_campaign(self, campaign: CampaignState, request_id: str | None, call: Call) -> None:
-        if request_id in campaign.request_ids:
+    async def _resume_campaign(
+        self, campaign: CampaignState, labels: Labels, request_id: str | None, call: Call
+    ) -> None:
+        old = campaign.spec.labels
+        labels = Labels(labels.name or old.name, old.revisions | labels.revisions)
+        is_repeated = request_id in campaign.request_ids
+        # A crash can have saved the start without its labels.
+        if labels != old and not (is_repeated and campaign.label_sequence_number):
+            record = records.CampaignLabeled(campaign.id, labels, campaign.label_sequence_number + 1)
+            await self._save_record(record, call)
+        if is_repeated:
             return
         if self.state.builds[campaign.build_set].is_retired or any(
             find_later_campaigns(self.state, campaign)
@@ -432,6 +446,9 @@ class Coordinator:
 
     async def _save_record(self, record: records.LogRecord, call: Call) -> None:
         self.log.append_record(record)
+        await self._save_appended_records(call)
+
+    async def _save_appended_records(self, call: Call) -> None:
         await self.log.save_records()
         _logger.info("admin request saved", extra={"actor": call.identity.name, "path": call.request.path})
         self.scheduler.request_pass()

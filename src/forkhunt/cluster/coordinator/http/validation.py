@@ -24,11 +24,18 @@ def validate_spec(spec: CampaignSpec) -> None:
     for name in (spec.build_set.protocol, *spec.build_set.builds):
         if name != name.lower():
             raise RequestError(400, f"expected the name {name!r} in lower case")
+    if unknown := spec.labels.revisions.keys() - spec.build_set.builds.keys():
+        raise RequestError(400, f"labels.revisions has {min(unknown)!r}, which is not the name of a build")
     document = {
         "version": CAMPAIGN_VERSION,
+        "name": spec.labels.name,
         "protocol": spec.build_set.protocol,
         "builds": {
-            name: {"path": build.digest, "runtime": build.runtime}
+            name: {
+                "path": build.digest,
+                "runtime": build.runtime,
+                "revision": spec.labels.revisions.get(name),
+            }
             for name, build in spec.build_set.builds.items()
         },
         "search": msgspec.json.decode(msgspec.json.encode(spec.search)),

@@ -96,9 +96,13 @@ def describe_coverage(campaign: CampaignState, client: str | None) -> CampaignCo
 def list_findings(
     state: CoordinatorState, after: str, limit: int, campaign: CampaignState | None, client: str | None
 ) -> FindingPage:
-    """Return up to `limit` findings whose ids are greater than `after`."""
+    """Return up to `limit` findings whose ids are greater than `after`, of the protocol of any `campaign`."""
     ids = state.finding_ids
     remaining = (ids[index] for index in range(bisect.bisect_right(ids, after), len(ids)))
+    if campaign:
+        protocol = campaign.spec.build_set.protocol
+        origins = ((key, state.builds[state.findings[key].occurrence.build_set]) for key in remaining)
+        remaining = (key for key, origin in origins if origin.build_set.protocol == protocol)
     page = list(
         islice((key for key in remaining if access.is_finding_visible(state, key, client)), limit + 1)
     )
@@ -180,6 +184,7 @@ def describe_finding(
         is_tie=cause.blame == "undecided",
         campaign_hit_count=builds.hits.get(finding, 0) if campaign else None,
         ticket=state.get_ticket(finding),
+        labels=state.get_labels(occurrence.build_set),
     )
 
 

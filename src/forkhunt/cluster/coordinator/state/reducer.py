@@ -7,7 +7,7 @@ every order must give the same verdicts and the same findings.
 import bisect
 from collections.abc import Iterable, Sequence
 
-from msgspec import structs
+from msgspec import json, structs
 
 from forkhunt.cluster import records
 from forkhunt.cluster.api import compute_id
@@ -123,6 +123,8 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
             # The reply to a stop shows the verdict, so a reader has seen that settlement.
             builds = state.builds[campaign.build_set]
             _update_unsettled_ids(state, builds, has_grace_period=record.reason != "stopped")
+        case records.CampaignLabeled():
+            _label_campaign(state.campaigns[record.campaign], record)
         case records.CampaignResumed():
             _resume_campaign(state, record)
         case records.CampaignRetired():
@@ -227,6 +229,14 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         state.regression_sets.setdefault(build_set.protocol, RegressionSet())
         rechecks.update_rechecks(state, [builds], state.reproductions)
     retirement.update_retirement(state, state.builds[record.build_set])
+
+
+def _label_campaign(campaign: CampaignState, record: records.CampaignLabeled) -> None:
+    """Of concurrent records, the one with the higher encoding wins, so that their order does not matter."""
+    new, old = (json.encode(item, order="sorted") for item in (record.labels, campaign.spec.labels))
+    if (record.sequence_number, new) > (campaign.label_sequence_number, old):
+        campaign.label_sequence_number = record.sequence_number
+        campaign.spec = structs.replace(campaign.spec, labels=record.labels)
 
 
 def _update_unsettled_ids(

@@ -32,6 +32,7 @@ from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.cluster.tasks import FeedSnapshot, Task, compress_items, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
+from forkhunt.model.campaign import Labels
 from forkhunt.model.finding import Cause, ReportForm, ReportKind
 from forkhunt.model.work import Statistics
 
@@ -129,6 +130,8 @@ class CampaignState(Struct):
     # As in `CampaignStarted`.
     clean_keys: set[str] = set()
     initial_evidence_count: int = 0
+    # Of the `CampaignLabeled` that gave `spec.labels`.
+    label_sequence_number: int = 0
 
     @property
     def is_retired(self) -> bool:
@@ -405,6 +408,13 @@ class CoordinatorState(Struct, dict=True):
     def get_ticket(self, item: str) -> str | None:
         """Return the URL of the ticket of a finding or a report."""
         return self.tickets[item].target if item in self.tickets else None
+
+    def get_labels(self, build_set: str) -> Labels:
+        """Return the labels of the latest campaign on `build_set` that has any."""
+        campaigns = [
+            item for item in self.campaign_index.list_campaigns(build_set) if item.label_sequence_number
+        ]
+        return max(campaigns, key=CampaignState.get_start_order).spec.labels if campaigns else Labels()
 
     def get_equivalent_builds(self, build_set: str) -> list[BuildState]:
         """Return the build sets with the digests of `build_set`, under any client names."""

@@ -105,7 +105,9 @@ class EventReader:
         )
         ticket = self._state.get_ticket(record.item) if record.item else None
         item = f"{record.item} ({', '.join(record.clients)})" if record.clients else record.item
-        text = _TEXTS[status].format(item=item, campaign=record.campaign) + (f": {ticket}" if ticket else "")
+        labels = self._state.campaigns[record.campaign].spec.labels
+        campaign = f"{record.campaign} ({labels.name})" if labels.name else record.campaign
+        text = _TEXTS[status].format(item=item, campaign=campaign) + (f": {ticket}" if ticket else "")
         content = record.kind, record.status, record.subject, record.campaign, record.clients
         return Event(
             id=compute_id("event", *content, record.is_settled, record.generation, record.restore_key),
@@ -118,4 +120,5 @@ class EventReader:
             ticket=ticket,
             created_at=record.created_at,
             text=text,
+            labels=labels,
         )
