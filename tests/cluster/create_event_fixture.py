@@ -1,4 +1,7 @@
-"""Writes a backup with events and a ticket: python tests/cluster/create_event_fixture.py NEW_DIRECTORY"""
+"""Writes a backup with events, a ticket and function hashes:
+
+python tests/cluster/create_event_fixture.py NEW_DIRECTORY
+"""
 
 import sys
 import tempfile
@@ -6,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster, wait_until
+from test_verdict_evidence import OLD_HASHES, run_release
 from webhook_receiver import Receiver, write_webhooks
 
 from forkhunt.cluster.admin.backup import create_backup
@@ -21,10 +25,12 @@ if __name__ == "__main__":
         cluster.has_events = True
         cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
         cluster.wait_until_ready()
-        ScriptedWorker(cluster).save_finding("bug")
+        worker = ScriptedWorker(cluster)
+        worker.save_finding("bug")
         wait_until(lambda: len(receiver.events) == 2)
         [finding] = cluster.list_finding_ids()
         cluster.admin.make_decision(
             DecisionRequest("id", "link", finding, "its ticket", "https://example.org/7")
         )
+        run_release(cluster, worker, 1, OLD_HASHES)
         create_backup(cluster.config, "admin", Path(sys.argv[1]))

@@ -23,6 +23,7 @@ from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry
 from forkhunt.files.bundle import read_bundle
+from forkhunt.model.coverage import decode_function_hashes
 from forkhunt.model.errors import InputError
 
 VERSION_1 = Path(__file__).parent / "fixtures" / "version-1"
@@ -85,12 +86,14 @@ def test_pruned_backup_with_segments_is_restored(tmp_path):
     assert [campaign.statistics.scenario_count for campaign in state.campaigns.values()] == [4, 4]
 
 
-def test_stored_events_and_ticket_are_read():
+def test_stored_events_ticket_and_function_hashes_are_read():
     state = replay_entries(read_entries(EVENTS))
-    events = [stored.record for stored, _ in state.events.list_events({}, 10)]
+    events = [stored.record for stored, _ in state.events.list_events({}, 2)]
     assert [(event.kind, event.status) for event in events] == [("finding", "new"), ("verdict", "blocked")]
     assert state.get_ticket(events[0].item) == "https://example.org/7"
-    assert list(state.events.list_events(state.events.webhook_cursors["ci"], 10)) == []
+    assert list(state.events.webhook_cursors) == ["ci"]
+    [hashes] = map(state.get_function_hashes, state.function_hashes)
+    assert decode_function_hashes(hashes)["v1/a.c"]["edited"] == 2
 
 
 def decode_record(**fields):

@@ -8,6 +8,7 @@ import pytest
 from cluster_harness import STORAGE_NODES, ScriptedWorker
 from fake_engine import COVERAGE, create_statistics
 from playwright.sync_api import Error, expect
+from test_verdict_evidence import OLD_HASHES, run_release
 
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.transport.certificates import issue_certificate
@@ -154,3 +155,14 @@ def test_finding_that_reproduces_is_not_hidden_under_a_target_that_does_not(clus
     page.goto(start_proxy())
     expect(page.locator("#owners a")).to_have_text(["alpha has the bug new"])
     expect(page.locator("#finding-list tbody tr")).to_have_count(2)
+
+
+def test_clean_verdict_shows_its_search_and_the_changes_that_never_ran(cluster, start_proxy, page):
+    worker = ScriptedWorker(cluster)
+    release = run_release(cluster, worker, 1, OLD_HASHES)
+    campaign = run_release(cluster, worker, 2, {"a.c": {MARKUP: 1}})
+    page.goto(f"{start_proxy()}#{campaign}")
+    expect(page.locator("#reasons")).to_contain_text("searched: 4 scenarios in 0.025 core-hours")
+    expect(page.locator("#reasons")).to_contain_text(f"changes of alpha: 1 function since alpha of {release}")
+    page.get_by_text("1 never ran").click()
+    expect(page.locator("#reasons details code")).to_have_text(MARKUP)

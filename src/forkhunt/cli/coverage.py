@@ -12,6 +12,7 @@ from forkhunt.cluster.admin.coverage_report import (
     format_lcov,
     format_report,
 )
+from forkhunt.cluster.admin.evidence_text import format_changes
 from forkhunt.cluster.admin.gate import find_campaign
 from forkhunt.cluster.config import CONFIG_NAME
 from forkhunt.model.errors import InputError
@@ -66,6 +67,8 @@ def report_coverage(
         "scenario_count": coverage.scenario_count,
         "builds": {name: report and report.describe_json() for name, report in reports.items()},
         "unavailable_reasons": coverage.unavailable_reasons,
+        "changes": coverage.changes,
     }
     text = format_report(status.id, coverage.scenario_count, reports, coverage.unavailable_reasons)
-    output.print_result(result, text, as_json)
+    changes = [f"changes of {name}: {format_changes(item, None)}" for name, item in coverage.changes.items()]
+    output.print_result(result, "\n\n".join([text, *changes]), as_json)

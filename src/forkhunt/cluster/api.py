@@ -177,6 +177,42 @@ class CoverageSummary(Struct):
     is_growing: bool
 
 
+class SearchSummary(Struct):
+    """The search of one campaign. Its corpus has `state_count` features, with those of earlier campaigns.
+
+    `late_state_count` of them were new in the last `late_scenario_count` scenarios, which are at least a
+    tenth of all. It is None if that was not measured.
+    """
+
+    scenario_count: int
+    core_hours: float
+    state_count: int
+    late_scenario_count: int = 0
+    late_state_count: int | None = None
+
+
+class ChangedFunction(Struct):
+    """`file` is None without debug information."""
+
+    function: str
+    file: str | None
+
+
+class CodeChanges(Struct):
+    """The functions of a build that are new or differ from `base_build` of `base_campaign`.
+
+    `unexecuted` has the first of the `unexecuted_count` that the campaign was never seen to execute.
+    With an `unavailable_reason`, the counts mean nothing.
+    """
+
+    base_campaign: str | None = None
+    base_build: str | None = None
+    changed_count: int = 0
+    unexecuted_count: int = 0
+    unexecuted: list[ChangedFunction] = []
+    unavailable_reason: str | None = None
+
+
 class CoverageDetail(Struct):
     """The code of one build that a campaign was seen to execute."""
 
@@ -193,6 +229,7 @@ class CampaignCoverage(Struct):
     scenario_count: int
     builds: dict[str, CoverageDetail | None]
     unavailable_reasons: dict[str, str] = {}
+    changes: dict[str, CodeChanges] = {}
 
 
 class Verdict(Struct):
@@ -228,6 +265,9 @@ class Verdict(Struct):
     # By the id of any item that the verdict names: the URL of its ticket, if it has one.
     tickets: dict[str, str] = {}
     labels: Labels = Labels()
+    # Neither affects the verdict. `changes` is by client name, and lacks those of a protocol's first release.
+    search: SearchSummary | None = None
+    changes: dict[str, CodeChanges] = {}
 
 
 class CampaignStatus(Struct):

@@ -255,6 +255,14 @@ class CoverageExtended(BaseRecord):
     coverage: Coverage
 
 
+class FunctionsHashed(BaseRecord):
+    """The encoded `FunctionHashes` of the build `digest`, in the `FUNCTION_HASH_VERSION` of `version`."""
+
+    digest: str
+    version: int
+    hashes: bytes
+
+
 class OccurrenceAdded(BaseRecord):
     """Starts the confirmation of `occurrence`."""
 
@@ -523,6 +531,7 @@ LogRecord = (
     | CampaignRevived
     | BuildSetPruned
     | LogPruned
+    | FunctionsHashed
     | EventAdded
     | WebhookAdvanced
     | CheckRecord

@@ -3,7 +3,8 @@
 from collections.abc import Container, Iterable, Mapping
 from typing import Final, TypeVar
 
-from msgspec import structs
+import zstandard
+from msgspec import msgpack, structs
 
 from forkhunt.model.scenario import Record
 
@@ -11,6 +12,11 @@ Item = TypeVar("Item")
 
 # The file of a function that has no debug information.
 UNKNOWN_FILE: Final = ""
+# Raise it if runtimes/function_hashes.py gives equal code another hash. Earlier tables are then not compared.
+FUNCTION_HASH_VERSION: Final = 1
+
+# By source file and function, as in `CodeSet`: a hash of its code.
+FunctionHashes = dict[str, dict[str, int]]
 
 
 class CodeSet(Record):
@@ -55,6 +61,16 @@ class BuildCoverage(Record):
 
 # By client name.
 Coverage = dict[str, BuildCoverage]
+
+
+def encode_function_hashes(hashes: FunctionHashes) -> bytes:
+    """Return the compressed form, in which a coordinator keeps the table of each build."""
+    return zstandard.compress(msgpack.encode(hashes, order="sorted"))
+
+
+def decode_function_hashes(data: bytes) -> FunctionHashes:
+    """Invert `encode_function_hashes`."""
+    return msgpack.decode(zstandard.decompress(data), type=FunctionHashes)
 
 
 def _unite(left: dict[str, frozenset[Item]], right: dict[str, frozenset[Item]]) -> dict[str, frozenset[Item]]:

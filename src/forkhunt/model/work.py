@@ -173,6 +173,8 @@ class ExploreRequest(Record):
     regressions: tuple[bytes, ...] = ()
     # A check of a pull request passes despite the hits of its base, and stores no scenario for later builds.
     is_check: bool = False
+    # Whether the result has `function_hashes`.
+    hashes_functions: bool = False
 
 
 class DuplicateHits(Record):
@@ -205,6 +207,8 @@ class ExploreResult(Record):
     reports: tuple[Report, ...] = ()
     audit_samples: tuple[AuditSample, ...] = ()
     coverage: Coverage = {}
+    # By client name: the result of `encode_function_hashes`.
+    function_hashes: dict[str, bytes] = {}
 
 
 class Analysis(Record):

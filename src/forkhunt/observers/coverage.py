@@ -18,6 +18,7 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.native_coverage import NativeCoverage
 from forkhunt.runtimes.debug_info.block_lines import BlockLines
+from forkhunt.runtimes.function_hashes import load_function_hashes
 from forkhunt.runtimes.interface import Runtime, RuntimeWrapper, select_coverage
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.work_clock import refund_ticks
@@ -110,6 +111,11 @@ class CoverageCollector:
                 lines.collect_code(np.flatnonzero(is_executed).tolist()), line_count, function_count
             )
         return coverage
+
+    def hash_functions(self) -> dict[str, bytes]:
+        """Return the encoded `FunctionHashes` of each build that can have coverage, by client name."""
+        names = self._builds.keys() | self.native.list_measurable_builds()
+        return {name: load_function_hashes(self._simulator.builds[name]) for name in sorted(names)}
 
     def _load_table(self, client: str) -> _BuildTable:
         if client not in self._tables:

@@ -65,6 +65,11 @@ class NativeCoverage:
                 tracker.clear_hits()
         self._campaign = campaign
 
+    def list_measurable_builds(self) -> set[str]:
+        """Return the builds that are not known to be without coverage."""
+        names = self._runtimes.keys() - self._unavailable_reasons.keys()
+        return {name for name in names if not self._runtimes[name].image.has_generated_code}
+
     def get_coverage(self) -> Coverage:
         """Return all that the selected campaign has executed in this process."""
         coverage = {name: tracker.get_coverage() for name, tracker in self._trackers.items()}

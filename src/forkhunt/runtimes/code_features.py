@@ -134,17 +134,21 @@ def _describe_archive(content: bytes) -> Iterator[Code]:
 def _describe_executable(path: str, content: bytes, elf: Elf) -> Iterator[Code]:
     table = FunctionTable(memoryview(content), elf)
     names = {item.start: zlib.crc32(item.symbol.encode()) for item in table.functions}
-    # Only the code of a fixed-position executable has addresses as constants.
-    end = max(segment.address + segment.memory_size for segment in elf.segments)
-    addresses = range(0) if elf.is_relocatable else range(elf.segments[0].address, end + 1)
+    addresses = get_constant_addresses(elf)
     for start, end, symbol in table.functions:
         if _GO_MODULE.match(symbol) or not is_library_function(symbol):
-            yield symbol, _describe_instructions(table.read_code(start, end), start, names, addresses)
+            yield symbol, describe_instructions(table.read_code(start, end), start, names, addresses)
     for start, end in () if table.functions else elf.code_ranges:
-        yield "/" + _VERSION.sub("", path), _describe_instructions(content[start:end], start, {}, addresses)
+        yield "/" + _VERSION.sub("", path), describe_instructions(content[start:end], start, {}, addresses)
 
 
-def _describe_instructions(code: bytes, start: int, names: Mapping[int, int], addresses: range) -> list[int]:
+def get_constant_addresses(elf: Elf) -> range:
+    """Return the constants that can be addresses. Only a fixed-position executable has any."""
+    end = max(segment.address + segment.memory_size for segment in elf.segments)
+    return range(0) if elf.is_relocatable else range(elf.segments[0].address, end + 1)
+
+
+def describe_instructions(code: bytes, start: int, names: Mapping[int, int], addresses: range) -> list[int]:
     """Return the mnemonics, each with its callee, constant and field offset. Copies and padding are noise."""
     from iced_x86 import Decoder, Mnemonic, OpKind, Register
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 from xml.etree import ElementTree
 
+from forkhunt.cluster.admin.evidence_text import format_changes, format_search
 from forkhunt.cluster.admin.redaction import redact_finding, redact_report, redact_verdict
 from forkhunt.cluster.admin.text import (
     format_coverage,
@@ -119,6 +120,13 @@ def format_markdown(report: GateReport) -> str:
         f"Other reports ({len(other_reports):,} of {other_count:,})",
         _REPORT_COLUMNS,
         map(_list_report_cells, other_reports),
+    )
+    if verdict.search and verdict.search.scenario_count:
+        blocks += ["## Search", f"{format_search(verdict.search)}."]
+    blocks += _format_table(
+        "Changes",
+        ["Build", "Changed functions"],
+        ([name, format_changes(changes, None)] for name, changes in verdict.changes.items()),
     )
     blocks += _format_table(
         "Coverage",

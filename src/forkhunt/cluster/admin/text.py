@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from forkhunt.cluster.admin.evidence_text import list_evidence_lines
 from forkhunt.cluster.api import (
     CampaignStatus,
     CoverageSummary,
@@ -105,6 +106,7 @@ def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
             lines += [f"  {format_item(verdict, report)}" for report in verdict.blocking_reports]
         lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  ticket of {item}: {url}" for item, url in verdict.tickets.items()]
+    lines += [f"  {line}" for line in list_evidence_lines(verdict) if verdict.verdict != "blocked"]
     lines += [f"  {description}: {count:,}" for description, count in list_notices(verdict)]
     lines += [
         f"  slow build: {name} takes {factor:,} times as long for an event as the other builds"

@@ -186,6 +186,7 @@ def _call_engine(
                 campaign=task.campaign,
                 is_check=is_check_id(task.campaign),
                 is_first=task.first_part + job.part == 0,
+                hashes_functions=task.first_part + job.part == 0 and not is_check_id(task.campaign),
                 known=known,
                 known_reports=known_reports,
                 regressions=tuple(dict.fromkeys(item.regression for item in known_items if item.regression)),

@@ -88,6 +88,7 @@ def merge_parts(outcomes: Sequence[Explored]) -> Explored:
             reports=tuple(reports),
             audit_samples=results[0].audit_samples if results else (),
             coverage=merge_coverage(result.coverage for result in results),
+            function_hashes={key: data for item in results for key, data in item.function_hashes.items()},
         ),
         hit_batches=tuple(batch for outcome in outcomes for batch in outcome.hit_batches),
         omitted_count=sum(outcome.omitted_count for outcome in outcomes),

@@ -1,6 +1,7 @@
 // The verdict banner. It shows a verdict only while the request that returned it is recent.
 
 import { createDisclosure, createElement, getElement, setChildren } from "./dom.js";
+import { describeEvidence } from "./evidence.js";
 import { getRevision } from "./format.js";
 import { createLink } from "./view.js";
 
@@ -50,6 +51,7 @@ export function renderVerdict(verdict, time) {
   requestTime = time;
   const lines = verdict.reasons.map((reason) => describeReason(reason, verdict.campaign));
   if (verdict.verdict === "clean") lines.push(["no divergence on these builds, no work left, and all minimums met"]);
+  if (verdict.verdict !== "blocked") lines.push(...describeEvidence(verdict));
   if (verdict.over_budget_fork_count) {
     lines.push([`forks beyond the fault budget, which are no findings: ${verdict.over_budget_fork_count}`]);
   }

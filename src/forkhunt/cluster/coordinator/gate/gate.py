@@ -9,7 +9,7 @@ from typing import Final
 
 from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
+from forkhunt.cluster.coordinator.gate import evidence, fix_reasons, fixes
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import (
     count_reports,
@@ -75,6 +75,8 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
         closure_count=len(closures),
         over_budget_fork_count=sum(builds.over_budget_fork_count for builds in all_builds),
         dropped_hit_count=_count_dropped_hits(state, all_builds[0]),
+        search=evidence.summarize_search(campaign),
+        changes={} if is_retired else evidence.describe_changes(state, campaign, MAX_LISTED_ITEMS),
         state_counts=campaign.statistics.state_counts,
         slow_builds=campaign.statistics.find_slow_builds(),
         coverage={

@@ -94,6 +94,7 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
         tickets={item: url for item, url in verdict.tickets.items() if is_item_visible(state, item, client)},
         waivers=[_restrict_decision(state, waiver, client) for waiver in verdict.waivers],
         closures=[_restrict_decision(state, closure, client) for closure in verdict.closures],
+        changes={name: changes for name, changes in verdict.changes.items() if name == client},
         coverage={name: summary for name, summary in verdict.coverage.items() if name == client},
     )
 

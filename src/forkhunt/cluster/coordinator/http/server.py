@@ -239,7 +239,7 @@ class Coordinator:
     async def _get_coverage(self, call: Call) -> msgspec.Raw:
         campaign = await self._read_campaign(call)
         with retirement.open_builds(self.state, self.state.builds[campaign.build_set]):
-            coverage = views.describe_coverage(campaign, call.identity.client)
+            coverage = views.describe_coverage(self.state, campaign, call.identity.client)
         # The order of a set of names differs between processes.
         return msgspec.Raw(msgspec.json.encode(coverage, order="deterministic"))
 

@@ -18,7 +18,7 @@ from forkhunt.cluster.api import (
     ReportSummary,
     Verdict,
 )
-from forkhunt.cluster.coordinator.gate import fix_reasons, fixes
+from forkhunt.cluster.coordinator.gate import evidence, fix_reasons, fixes
 from forkhunt.cluster.coordinator.gate.grouping import get_merge_target, link_reports
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import find_reports, list_culprits
@@ -76,7 +76,9 @@ def describe_campaign(
     )
 
 
-def describe_coverage(campaign: CampaignState, client: str | None) -> CampaignCoverage:
+def describe_coverage(
+    state: CoordinatorState, campaign: CampaignState, client: str | None
+) -> CampaignCoverage:
     """Return the code that `campaign` has executed."""
     scenario_count = campaign.statistics.scenario_count
     details = {
@@ -90,7 +92,10 @@ def describe_coverage(campaign: CampaignState, client: str | None) -> CampaignCo
         for name, history in campaign.coverage.items()
         if name in names and name not in details
     }
-    return CampaignCoverage(scenario_count, {name: details.get(name) for name in names}, reasons)
+    # Pruned builds have lost their coverage.
+    changes = evidence.describe_changes(state, campaign) if campaign.coverage else {}
+    changes = {name: item for name, item in changes.items() if name in names}
+    return CampaignCoverage(scenario_count, {name: details.get(name) for name in names}, reasons, changes)
 
 
 def list_findings(

@@ -45,6 +45,7 @@ from forkhunt.cluster.tasks import (
 )
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.serving import TokenBucket
+from forkhunt.model.coverage import FUNCTION_HASH_VERSION
 from forkhunt.model.finding import Cause, Report, Reproduction
 from forkhunt.model.grouping import can_represent
 from forkhunt.model.work import (
@@ -300,6 +301,10 @@ class _SubmissionWriter:
             self._add_audits(result.audit_samples)
 
     def _add_coverage(self, campaign: CampaignState, result: ExploreResult) -> None:
+        for name, build in campaign.spec.build_set.builds.items():
+            if name in result.function_hashes and not self._state.get_function_hashes(build.digest):
+                hashes = result.function_hashes[name]
+                self._log.append_record(records.FunctionsHashed(build.digest, FUNCTION_HASH_VERSION, hashes))
         if coverage := find_new_coverage(campaign.coverage, result.coverage):
             scenario_count = campaign.statistics.scenario_count + result.statistics.scenario_count
             self._log.append_record(records.CoverageExtended(campaign.id, scenario_count, coverage))

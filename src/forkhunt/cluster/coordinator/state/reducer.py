@@ -160,6 +160,9 @@ def _apply_current_record(state: CoordinatorState, position: Position, record: r
                 evict_generations(state, record.feed)
         case records.CoverageExtended():
             apply_coverage(state.campaigns[record.campaign].coverage, record)
+        case records.FunctionsHashed(digest=digest):
+            copies = record, state.function_hashes.get(digest, record)
+            state.function_hashes[digest] = max(copies, key=structs.astuple)
         case records.OccurrenceAdded(occurrence=occurrence):
             _extend_feed(state, occurrence.build_set, position, KnownCause(occurrence.id, occurrence.cause))
             findings.add_occurrence(state, occurrence)

@@ -23,6 +23,7 @@ from forkhunt.cluster.records import (
     CampaignRetired,
     CloseReason,
     DuplicateKept,
+    FunctionsHashed,
     Occurrence,
     OccurrenceSaved,
     ReportAdded,
@@ -33,6 +34,7 @@ from forkhunt.cluster.tasks import FeedSnapshot, Task, compress_items, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.campaign import Labels
+from forkhunt.model.coverage import FUNCTION_HASH_VERSION
 from forkhunt.model.finding import Cause, ReportForm, ReportKind
 from forkhunt.model.work import Statistics
 
@@ -347,6 +349,8 @@ class CoordinatorState(Struct, dict=True):
     events: EventLog = field(default_factory=EventLog)
     # By the id of a finding or a report: its latest link.
     tickets: dict[str, Decision] = {}
+    # By the digest of a build. A later release is compared with them, so a prune keeps them.
+    function_hashes: dict[str, FunctionsHashed] = {}
 
     @cached_property
     def hints(self) -> SchedulingHints:
@@ -357,6 +361,11 @@ class CoordinatorState(Struct, dict=True):
     def report_cache(self) -> dict[object, Any]:
         """What was derived from the reports since one was last added. No checkpoint has it."""
         return {}
+
+    @cached_property
+    def base_cache(self) -> tuple[int, dict[str, CampaignState | None]]:
+        """The number of campaigns, and the last release before each at that number (gate/evidence.py)."""
+        return 0, {}
 
     @cached_property
     def campaign_index(self) -> CampaignIndex:
@@ -404,6 +413,11 @@ class CoordinatorState(Struct, dict=True):
         if (campaign_id := self.resolve_campaign_id(campaign_id)) not in self.campaigns:
             raise RequestError(404, f"campaign {campaign_id!r} does not exist")
         return self.campaigns[campaign_id]
+
+    def get_function_hashes(self, digest: str) -> bytes | None:
+        """Return the encoded `FunctionHashes` of a build, if this release has computed them or could have."""
+        record = self.function_hashes.get(digest)
+        return record.hashes if record and record.version == FUNCTION_HASH_VERSION else None
 
     def get_ticket(self, item: str) -> str | None:
         """Return the URL of the ticket of a finding or a report."""
