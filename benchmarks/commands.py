@@ -2,20 +2,25 @@
 
 Usage: python benchmarks/commands.py [GROUP]... [--repeats 3] [--findings 100000] [--build-mb 500]
 
-The groups are start, local, large-build, cluster, large-cluster and cold; the default is all of them.
+The groups are start, local, fixing, large-build, cluster, large-cluster and cold; the default is all of them.
 Commands that change state run once. Peak memory is that of the command's largest process.
+The last column is the longest time without a line on stderr, which is not a terminal.
 """
 
 import argparse
 import itertools
 import random
+import re
 import secrets
 import shutil
+import socket
+import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -81,7 +86,43 @@ class Benchmark:
         clean_path = directory / "clean" / "campaign.toml"
         options = ("--data-dir", directory / "run", "--jobs", 2)
         time_once("run --scenarios 100", "run", clean_path, *options, "--scenarios", 100)
+        time_once("run --duration 1m", "run", clean_path, *options, "--duration", "1m")
+        self.time_command("coverage", "coverage", directory / "run")
         time_once("demo --jobs 4", "demo", "--data-dir", directory / "demo", "--jobs", 4)
+
+    def measure_fixing(self) -> None:
+        """The steps from a finding to its fix, on its witness and on one with 100 heights."""
+        clean = build_clients(self.directory / "clean")
+        faulty = load_spec(self.campaign_path)[1]
+        [client] = (name for name, build in clean.builds.items() if build.digest != faulty[name].digest)
+        native = build_clients(self.directory / "native", bugs=[BUG], runtime="native").builds[client].path
+        repository = create_repository(
+            self.directory / "repository", clean.builds[client].path, faulty[client].path
+        )
+        long_path = self.directory / "long.toml"
+        long_path.write_text(re.sub(r"(?m)^heights = \d+", r"\g<0>00", WITNESS.read_text()))
+        for size, scenario in (("witness", WITNESS), ("long", long_path)):
+            bundle, test = self.directory / f"{size}.bundle", self.directory / f"{size}-test"
+            time_once(f"{size}: simulate", "simulate", self.campaign_path, scenario, "--output", bundle)
+            time_once(f"{size}: minimize", "minimize", bundle, "--output", self.directory / "small.bundle")
+            time_once(f"{size}: replay --builds", "replay", bundle, "--builds", clean.campaign_path)
+            time_once(
+                f"{size}: regression-test export",
+                "regression-test",
+                "export",
+                bundle,
+                "--output-dir",
+                test,
+                "--build",
+                f"{client}={clean.builds[client].path}",
+            )
+            build = clean.builds[client].path
+            time_once(f"{size}: regression-test run", "regression-test", "run", test, "--build", build)
+            options = "--client", client, "--good", "HEAD~29", "--bad", "HEAD", "--repository", repository
+            time_once(
+                f"{size}: bisect, 30 commits", "bisect", bundle, *options, "--command", 'cp build "$OUTPUT"'
+            )
+            time_debug_start(f"{size}: debug, until it listens", bundle, "--build", f"{client}={native}")
 
     def measure_large_build(self) -> None:
         for runtime in ("wasm", "native"):
@@ -135,6 +176,8 @@ class Benchmark:
                 ("cluster status",),
                 ("campaign list",),
                 ("campaign status", campaign),
+                ("events",),
+                ("findings link", findings[-1], "https://example.org/1"),
                 ("findings list",),
                 ("findings list --json",),
                 ("findings list --campaign", campaign),
@@ -156,6 +199,7 @@ class Benchmark:
             measure_endpoints(directory, spec, builds["go"].path, reproduction, findings)
             time_once("campaign stop", "campaign", "stop", campaign, *options)
             time_once("cluster certificate", "cluster", "certificate", "reviewer", *options)
+            time_once("cluster prune", "cluster", "prune", "--older-than", "1s", *options)
             backup = directory / "backup"
             time_once("cluster backup", "cluster", "backup", backup, *options)
             time_once(
@@ -179,9 +223,38 @@ def time_once(label: str, *arguments: object) -> Measurement:
 def print_runs(label: str, runs: list[Measurement]) -> None:
     wall, cpu = format_range([run.wall_seconds for run in runs]), max(run.cpu_seconds for run in runs)
     print(
-        f"{label:<46}{wall + ' s':<28}{cpu:7.2f} CPU s{max(run.peak_mib for run in runs):7.0f} MiB",
+        f"{label:<46}{wall + ' s':<28}{cpu:7.2f} CPU s{max(run.peak_mib for run in runs):7.0f} MiB"
+        f"{max(run.silence_seconds for run in runs):6.1f} s silent",
         flush=True,
     )
+
+
+def time_debug_start(label: str, *arguments: object) -> None:
+    """Detach at once, as a debugger that has nothing to do."""
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        address = reservation.getsockname()
+
+    def connect_once() -> None:
+        while True:
+            with suppress(ConnectionRefusedError), socket.create_connection(address):
+                return
+            time.sleep(0.1)
+
+    threading.Thread(target=connect_once, daemon=True).start()
+    time_once(label, "debug", *arguments, "--listen", f"127.0.0.1:{address[1]}")
+
+
+def create_repository(directory: Path, correct: Path, faulty: Path) -> Path:
+    """Create 30 commits with the file `build`, which is faulty from the 20th on."""
+    directory.mkdir()
+    git = ["git", "-C", str(directory), "-c", "user.name=benchmark", "-c", "user.email=benchmark@example.org"]
+    subprocess.run([*git, "init", "--quiet"], check=True)
+    for index in range(30):
+        content = (faulty if index >= 19 else correct).read_bytes()
+        (directory / "build").write_bytes(content + b"\0" + encode_sized(encode_sized(b"commit%d" % index)))
+        subprocess.run([*git, "add", "build"], check=True)
+        subprocess.run([*git, "commit", "--quiet", "--message", str(index)], check=True)
+    return directory
 
 
 def append_debug_section(path: Path, size: int) -> None:
@@ -282,6 +355,7 @@ def measure_endpoints(
         f"/v1/campaigns/{campaign}",
         f"/v1/campaigns/{campaign}/reports",
         f"/v1/reports/{api.compute_id('report', 0)}",
+        "/v1/events",
         "/v1/findings",
         f"/v1/findings?campaign={campaign}",
         f"/v1/findings/{findings[-1]}",
@@ -335,6 +409,7 @@ def main() -> None:
     groups: dict[str, Callable[[Benchmark], None]] = {
         "start": Benchmark.measure_start,
         "local": Benchmark.measure_local,
+        "fixing": Benchmark.measure_fixing,
         "large-build": Benchmark.measure_large_build,
         "cluster": lambda benchmark: benchmark.measure_cluster(10),
         "large-cluster": lambda benchmark: benchmark.measure_cluster(arguments.findings),

@@ -5,7 +5,10 @@ import os
 import statistics
 import subprocess
 import sys
+import tempfile
+import time
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 # Linux counts a parent's peak memory in that of its child, so a minimal process starts the command.
@@ -25,6 +28,8 @@ class Measurement(NamedTuple):
     exit_code: int
     stdout: str
     stderr: str
+    # The longest time without a line on stderr.
+    silence_seconds: float
 
 
 def measure_command(
@@ -34,15 +39,21 @@ def measure_command(
     # An installed package has bytecode and buffers its output.
     ignored_names = ("PYTHONDONTWRITEBYTECODE", "PYTHONUNBUFFERED")
     environment = {name: value for name, value in os.environ.items() if name not in ignored_names}
-    process = subprocess.run(
-        [sys.executable, "-S", "-c", LAUNCHER, *map(str, command)],
-        capture_output=True,
-        text=True,
-        check=True,
-        env={**environment, **(variables or {})},
-    )
-    stderr, _, usage = process.stderr.rstrip().rpartition("\n")
-    measurement = Measurement(*json.loads(usage), process.stdout, stderr)
+    with (
+        tempfile.TemporaryFile("w+") as stdout,
+        subprocess.Popen(
+            [sys.executable, "-S", "-c", LAUNCHER, *map(str, command)],
+            stdout=stdout,
+            stderr=subprocess.PIPE,
+            text=True,
+            env={**environment, **(variables or {})},
+        ) as process,
+    ):
+        lines = [(time.monotonic(), ""), *((time.monotonic(), line) for line in process.stderr or ())]
+        stderr, _, usage = "".join(line for _, line in lines).rstrip().rpartition("\n")
+        silence_s = max(later - earlier for (earlier, _), (later, _) in pairwise(lines))
+        stdout.seek(0)
+        measurement = Measurement(*json.loads(usage), stdout.read(), stderr, silence_s)
     if measurement.exit_code != exit_code:
         raise RuntimeError(
             f"{command[:8]} exited with {measurement.exit_code}, expected {exit_code}: {stderr[-2000:]}"

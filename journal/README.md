@@ -74,6 +74,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [One description for all releases of a daemon](decisions/one-description-for-all-releases.md) |
 | 2027-01-10 | [One revision for what a daemon observes](decisions/behavior-revisions.md) |
 | 2027-01-10 | [One test of a fix, which needs strong evidence](decisions/test-of-a-fix.md) |
+| 2027-01-10 | [One thread shows the progress of every command](decisions/progress.md) |
 | 2027-01-10 | [Pruning, and checkpoints that outlast an upgrade](decisions/pruning.md) |
 | 2027-01-10 | [Prysm and Lodestar as a bundled target](decisions/ethereum-target.md) |
 | 2027-01-10 | [Races, by suspending one thread](decisions/thread-suspensions.md) |
@@ -84,6 +85,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Snapshots and a step cache for daemons](decisions/native-snapshots.md) |
 | 2027-01-10 | [The executable specification as Ethereum's reference model](decisions/ethereum-reference-model.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
+| 2027-01-10 | [What a verdict is worth](decisions/worth-of-a-verdict.md) |
 | 2027-01-10 | [What remains of the wrong answers known at 7df98ba](decisions/state-of-the-known-bugs.md) |
 | 2027-01-10 | [Where a campaign's time goes on a real fleet](decisions/where-the-time-goes.md) |
 | 2027-01-10 | [Where the CPU time of daemons goes](decisions/daemon-profile.md) |

@@ -195,7 +195,7 @@ def test_direct_result_precedes_a_test_that_times_out(simulated, monkeypatch, ca
 def test_long_replay_of_a_stored_scenario_shows_progress(simulated, monkeypatch, capsys):
     has_printed = threading.Event()
 
-    def print_progress(text):
+    def write_line(text):
         if "bindings of a stored scenario: 1" in text:
             has_printed.set()
 
@@ -203,12 +203,15 @@ def test_long_replay_of_a_stored_scenario_shows_progress(simulated, monkeypatch,
         assert has_printed.wait(60)
         return TrialResult((FixReason("same_cause"),))
 
-    monkeypatch.setattr("forkhunt.cli.replay._PROGRESS_INTERVAL_S", 0.01)
-    monkeypatch.setattr("forkhunt.cli.replay.print_progress", print_progress)
+    monkeypatch.setattr("forkhunt.cli.progress.MAX_INTERVAL_S", 0.01)
+    monkeypatch.setattr("forkhunt.cli.progress._write_line", write_line)
     monkeypatch.setattr(TrialRunner, "replay_run", wait_for_progress)
     Path("right.wasm").write_bytes(create_stub(0xAA))
     assert (
-        run_command(["replay", "a.bundle", "--builds", "campaign.toml", "--expect", "fixed", "--jobs", "1"])
+        run_command(
+            ["replay", "a.bundle", "--builds", "campaign.toml", "--expect", "fixed", "--jobs", "1"],
+            shows_progress=True,
+        )
         == 1
     )
 

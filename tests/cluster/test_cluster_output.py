@@ -11,30 +11,32 @@ from forkhunt.cluster.admin.text import format_progress
 
 
 @pytest.mark.parametrize("has_result", [False, True])
-def test_unchanged_progress_is_rarely_repeated_and_a_slow_start_is_explained(cluster, capsys, has_result):
+def test_unchanged_progress_is_printed_once_and_a_slow_start_is_explained(cluster, capsys, has_result):
     status = cluster.admin.get_campaign(cluster.start_campaign())
     status.cpu_seconds = {"recheck": 1.0} if has_result else {}
     printer = run.ProgressPrinter(iter(range(100)).__next__)
     for _ in range(40):
         printer.print_status(status, [])
     lines = capsys.readouterr().err.splitlines()
-    assert (lines.count(format_progress(status)), lines.count(run.STARTUP_NOTE)) == (2, int(not has_result))
+    assert (lines.count(format_progress(status)), lines.count(run.STARTUP_NOTE)) == (1, int(not has_result))
 
 
-def test_progress_shows_how_long_uncounted_tasks_have_run(cluster, capsys):
+def test_progress_shows_how_long_uncounted_tasks_have_run(cluster, monkeypatch):
     status = cluster.admin.get_campaign(cluster.start_campaign())
     status.cpu_seconds = {"explore": 1.0}
     printer = run.ProgressPrinter(iter([0, 20, 50, 200, 210]).__next__)
     suffixes = []
+    monkeypatch.setattr(
+        run, "set_activity", lambda text: suffixes.append(text.removeprefix(format_progress(status)))
+    )
     for elapsed_s in (20, 20, 20, 190):
         status.elapsed_s = elapsed_s
         printer.print_status(status, [])
-        suffixes.append(capsys.readouterr().err.removeprefix(format_progress(status)))
     assert suffixes == [
-        "\n",
-        " (in progress for 30 s; only completed work is counted)\n",
-        " (in progress for 180 s; only completed work is counted)\n",
-        "\n",
+        "",
+        " (in progress for 30 s; only completed work is counted)",
+        " (in progress for 180 s; only completed work is counted)",
+        "",
     ]
 
 

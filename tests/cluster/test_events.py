@@ -245,7 +245,7 @@ def test_command_prints_pages_and_follows_through_an_outage(cluster, worker, fol
     cluster.stop_nodes(*COORDINATORS)
     with subprocess.Popen([sys.executable, "-m", "forkhunt", *arguments], **pipes) as process:
         try:
-            assert "unavailable" in process.stderr.readline()
+            assert any("unavailable" in line for line in process.stderr)
             cluster.start_nodes(*COORDINATORS)
             cluster.wait_until_ready()
             later = ScriptedWorker(cluster).save_finding("other")

@@ -17,6 +17,7 @@ from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cli.progress import set_activity
 from forkhunt.cluster.admin import checks
 from forkhunt.cluster.admin.check_text import (
     format_check,
@@ -35,7 +36,6 @@ from forkhunt.model.campaign import parse_duration
 from forkhunt.model.errors import InputError, UnavailableError
 
 PROGRESS_INTERVAL_S: Final = 2.0
-REPEAT_INTERVAL_S: Final = 30.0
 
 app = typer.Typer()
 
@@ -156,8 +156,8 @@ class _ProgressPrinter:
         line = (
             f"unavailable: {status.reasons[0].message}" if is_unavailable else format_check_progress(status)
         )
-        interval_s = REPEAT_INTERVAL_S if line == self._last_line else PROGRESS_INTERVAL_S
-        if time.monotonic() >= self._printed_at + interval_s:
+        set_activity(line)
+        if line != self._last_line and time.monotonic() >= self._printed_at + PROGRESS_INTERVAL_S:
             self._last_line, self._printed_at = line, time.monotonic()
             output.print_progress(line)
 

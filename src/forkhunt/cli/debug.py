@@ -9,6 +9,7 @@ import typer
 
 from forkhunt.cli.bundles import BundleArgument
 from forkhunt.cli.output import JsonOption, print_progress, print_result
+from forkhunt.cli.progress import pause_progress, set_activity
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.replacements import parse_replacements, replace_builds
@@ -108,6 +109,7 @@ def run_debug(
             print_progress("Finding the faulty step.")
             node, faulty_count = _choose_start(opened, bundle_path, simulator, node)
             event_count = event_count or faulty_count
+        set_activity("recording the steps of the node")
         history, step = record_history(simulator, opened.scenario, node, event_count)
         if not isinstance(runtime := simulator.runtimes[step.client], NativeRuntime):
             raise InputError(
@@ -122,7 +124,7 @@ def run_debug(
         output = {"node": node, "client": step.client, "event": step.event_count, "time_ms": step.time_ms}
         print_result(output | {"address": address}, text, as_json)
         files, cursor = unpack_build(split_build(runtime.build)[0], step.client), Cursor(runtime, history)
-        with listener.accept()[0] as connection:
+        with pause_progress(), listener.accept()[0] as connection:
             cursor.run_script(
                 DebugSession(cursor, PacketStream(connection), files).serve_commands(step.event_count)
             )

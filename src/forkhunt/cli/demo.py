@@ -12,6 +12,7 @@ from forkhunt.builder.recipes import load_recipe, resolve_protocol_name
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED
 from forkhunt.cli.cluster_options import JobsOption
 from forkhunt.cli.output import JsonOption, print_json, print_progress, print_text
+from forkhunt.cli.progress import set_activity
 from forkhunt.cli.run import describe_result, format_result, run_with_progress
 from forkhunt.cluster.admin.local_run import CampaignResult
 from forkhunt.triage.replay.opened_bundle import use_bundle
@@ -38,6 +39,7 @@ def run_demo(
     show = print_progress if as_json else print_text
 
     def run_release(name: str, bugs: Sequence[str], scenario_count: int) -> CampaignResult:
+        set_activity("building the clients")
         builds = build_clients(directory / name, bugs=bugs, report_progress=print_progress)
         # Both campaigns share a cluster directory, so the second rechecks the findings of the first.
         return run_with_progress(

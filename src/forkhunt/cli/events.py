@@ -9,6 +9,7 @@ import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cli.progress import pause_progress
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.event_api import FIRST_CURSOR, Event
 from forkhunt.model.errors import UnavailableError
@@ -30,13 +31,15 @@ def list_events(
 ) -> None:
     """Print the new findings, blocking reports, fixes and verdicts, oldest first."""
     if follows:
-        for event in _follow_events(client, cursor):
-            output.print_result(event, f"{_format_event(event)} [{event.cursor}]", as_json)
+        with pause_progress():
+            for event in _follow_events(client, cursor):
+                output.print_result(event, f"{_format_event(event)} [{event.cursor}]", as_json)
     events: list[Event] = []
     has_more = True
     while has_more:
         page = client.list_events(cursor)
-        events, cursor, has_more = events + page.events, page.cursor, page.has_more
+        events += page.events
+        cursor, has_more = page.cursor, page.has_more
     text = "\n".join([*map(_format_event, events), f"cursor: {cursor}"])
     output.print_result({"events": events, "cursor": cursor}, text, as_json)
 

@@ -5,6 +5,7 @@ import os
 import sys
 import traceback
 from collections.abc import Sequence
+from contextlib import nullcontext
 from pkgutil import resolve_name
 from typing import Annotated, Final
 
@@ -12,6 +13,7 @@ import typer
 
 from forkhunt.cli import output
 from forkhunt.cli.missing_values import HELP_OPTIONS, check_values
+from forkhunt.cli.progress import show_progress
 from forkhunt.cli.report_files import truncate_earlier_reports
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.files.host import HostError, check_resource_limits, check_system
@@ -62,6 +64,33 @@ _SIMULATING_COMMANDS: Final = frozenset(
         "cluster up",
     }
 )
+# These run until they are stopped, and have logs instead of progress.
+_SERVERS: Final = frozenset({"storage", "coordinator", "worker", "dashboard"})
+# By its leading arguments: what a command is doing, until it says otherwise.
+_ACTIVITIES: Final = {
+    "demo": "building the clients",
+    "run": "loading the builds, and starting the cluster",
+    "gate": "waiting for the verdict",
+    "check": "loading and uploading the builds",
+    "coverage": "reading the coverage, and the code of the builds",
+    "campaign start": "loading and uploading the builds",
+    "campaign submit": "reading and submitting the scenarios",
+    "findings export": "downloading the bundle",
+    "cluster up": "waiting for the nodes to read their logs",
+    "cluster replace": "waiting for the new node to catch up",
+    "cluster backup": "copying and verifying the records and builds",
+    "cluster restore": "copying and verifying the records and builds",
+    "clients": "reading the build",
+    "clients build": "building the clients",
+    "clients check": "checking the build",
+    "simulate": "running the scenario",
+    "replay": "replaying the bundle",
+    "bisect": "building and testing commits",
+    "debug": "finding the faulty step",
+    "regression-test": "running the scenario and its steps",
+    "minimize": "shrinking the scenario, and looking for its cause",
+    "explain": "replaying and analyzing the bundle",
+}
 # Imports create mostly objects that stay alive, which the default of 700 would scan many times.
 _COLLECTION_THRESHOLD: Final = 50_000
 
@@ -72,7 +101,7 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     gc.set_threshold(_COLLECTION_THRESHOLD)
     try:
-        exit_code = run_command(sys.argv[1:])
+        exit_code = run_command(sys.argv[1:], shows_progress=sys.stderr is not None)
     except BrokenPipeError:
         # Python flushes stdout again at exit (see "Note on SIGPIPE" in the signal module's documentation).
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
@@ -84,17 +113,19 @@ def main() -> None:
     sys.exit(exit_code)
 
 
-def run_command(arguments: Sequence[str]) -> int:
+def run_command(arguments: Sequence[str], *, shows_progress: bool = False) -> int:
     """Run the command line `arguments` and return the exit code. No failure returns 0 or 1."""
     try:
         if arguments and arguments[0] == "gate" and set(arguments).isdisjoint(HELP_OPTIONS):
             truncate_earlier_reports(arguments)
         _check_host(arguments)
-        command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
-        check_values(command, arguments)
-        # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.
-        with command.make_context("forkhunt", list(arguments)) as context:
-            return int(command.invoke(context) or 0)
+        activity = _find_activity(arguments) if shows_progress else None
+        with show_progress(activity) if activity else nullcontext():
+            command = typer.main.get_command(_create_app(arguments[0] if arguments else None))
+            check_values(command, arguments)
+            # `command.main` is bypassed because it exits with 1 on a broken pipe or an abort.
+            with command.make_context("forkhunt", list(arguments)) as context:
+                return int(command.invoke(context) or 0)
     except typer.Exit as request:
         return request.exit_code
     except BrokenPipeError:
@@ -103,6 +134,14 @@ def run_command(arguments: Sequence[str]) -> int:
         message, exit_code = _describe_error(error, arguments)
     output.print_error(message, exit_code, as_json="--json" in arguments)
     return exit_code
+
+
+def _find_activity(arguments: Sequence[str]) -> str | None:
+    if not arguments or arguments[0] in _SERVERS or not set(arguments).isdisjoint(HELP_OPTIONS):
+        return None
+    return _ACTIVITIES.get(" ".join(arguments[:2])) or _ACTIVITIES.get(
+        arguments[0], "waiting for the cluster"
+    )
 
 
 def _check_host(arguments: Sequence[str]) -> None:

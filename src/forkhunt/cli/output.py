@@ -8,6 +8,7 @@ from typing import Annotated, Final
 import msgspec
 import typer
 
+from forkhunt.cli.progress import pause_progress, record_output
 from forkhunt.model.text import escape_text
 
 # Exit codes 0, 1, 3 and 4 are the gate's verdicts, so no other error can use them.
@@ -41,14 +42,16 @@ def print_text(text: str) -> None:
 
 def print_result(result: object, text: str, as_json: bool) -> None:
     """Print a command's outcome: the JSON object `result`, or else `text`. Call it once, last."""
-    if as_json:
-        print_json(result)
-    else:
-        print_text(text)
+    with pause_progress():  # A pager can take the text slowly.
+        if as_json:
+            print_json(result)
+        else:
+            print_text(text)
 
 
 def print_progress(text: str) -> None:
     """Print terminal-safe `text` on stderr."""
+    record_output()
     print(escape_text(text), file=sys.stderr, flush=True)
 
 

@@ -1,9 +1,7 @@
 """`forkhunt replay`: run a bundle's scenario again, on its own builds or on others."""
 
 import signal
-import threading
-import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from enum import StrEnum
 from pathlib import Path
@@ -14,6 +12,7 @@ import typer
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli.bundles import EXIT_NOT_REPRODUCED, BundleArgument
 from forkhunt.cli.output import JsonOption, print_progress, print_text
+from forkhunt.cli.progress import set_activity
 from forkhunt.cli.tracing import STANDARD_OUTPUT, ExportOption, LogOption, TraceOption, Tracer
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.gate import is_campaign_id
@@ -32,7 +31,7 @@ if TYPE_CHECKING:
 
 # Those of `git bisect run`: good, bad, and skip.
 _EXIT_CODES: Final[dict[FixStatus, int]] = {"fixed": 0, "reproduces": 1, "inconclusive": 125}
-_PROGRESS_INTERVAL_S: Final = 5.0
+_TIMEOUT_REPEAT_INTERVAL_S: Final = 5.0
 _OTHER_STEPS_NAME: Final = "comparing the old and the new builds"
 _TRIAL_NAMES: Final = {
     "replay": "bindings of a stored scenario",
@@ -68,7 +67,7 @@ def _limit_duration(timeout_s: float | None) -> Iterator[None]:
         return
     previous = signal.signal(signal.SIGALRM, raise_timeout)
     # The timer repeats, because a callback from compiled code can lose an exception.
-    signal.setitimer(signal.ITIMER_REAL, timeout_s, _PROGRESS_INTERVAL_S)
+    signal.setitimer(signal.ITIMER_REAL, timeout_s, _TIMEOUT_REPEAT_INTERVAL_S)
     try:
         yield
     finally:
@@ -79,27 +78,8 @@ def _limit_duration(timeout_s: float | None) -> Iterator[None]:
         raise _Timeout
 
 
-@contextmanager
-def _show_progress() -> Iterator[Callable[["Trial | None"], None]]:
-    """Yield a function that sets the current trial. A thread prints it, since one trial can take minutes."""
-    start_s, has_ended, status = time.monotonic(), threading.Event(), _OTHER_STEPS_NAME
-
-    def set_trial(trial: "Trial | None") -> None:
-        nonlocal status
-        status = f"{_TRIAL_NAMES[trial.kind]}: {trial.number + 1:,}" if trial else _OTHER_STEPS_NAME
-
-    def print_status() -> None:
-        # Otherwise this thread could take the signal that must interrupt a wait of the main one.
-        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        while not has_ended.wait(_PROGRESS_INTERVAL_S):
-            print_progress(f"{time.monotonic() - start_s:.0f} s: {status}")
-
-    (thread := threading.Thread(target=print_status, daemon=True)).start()
-    try:
-        yield set_trial
-    finally:
-        has_ended.set()
-        thread.join()
+def _show_trial(trial: "Trial | None") -> None:
+    set_activity(f"{_TRIAL_NAMES[trial.kind]}: {trial.number + 1:,}" if trial else _OTHER_STEPS_NAME)
 
 
 def _verify_with_progress(
@@ -113,9 +93,10 @@ def _verify_with_progress(
     from forkhunt.triage.verification.replay import verify_bundle
 
     print_progress("Testing whether the bug is fixed, or has only moved.")
+    _show_trial(None)
     try:
-        with _show_progress() as set_trial, _limit_duration(timeout_s):
-            return verify_bundle(bundle, builds, culprit, job_count, set_trial, replay_work)
+        with _limit_duration(timeout_s):
+            return verify_bundle(bundle, builds, culprit, job_count, _show_trial, replay_work)
     except _Timeout:
         fields = (("timeout", format_duration(timeout_s or 0)),)
         return FixResult("inconclusive", (FixReason("timeout", fields=fields),))

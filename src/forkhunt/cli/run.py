@@ -16,6 +16,7 @@ from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
+from forkhunt.cli.progress import set_activity
 from forkhunt.cli.report_groups import group_reports
 from forkhunt.cli.run_display import format_summary, format_totals, show_progress_bar
 from forkhunt.cluster.admin.campaigns import load_spec
@@ -34,7 +35,7 @@ from forkhunt.cluster.worker.jobs import DEFAULT_ENGINE
 from forkhunt.model.errors import InputError
 
 PROGRESS_INTERVAL_S: Final = 2.0
-REPEAT_INTERVAL_S: Final = 30.0
+WAIT_NOTE_DELAY_S: Final = 30.0
 STARTUP_NOTE_DELAY_S: Final = 10.0
 STARTUP_NOTE: Final = (
     "no result yet: the executors load the builds, and with an empty cache they compile the simulator, "
@@ -135,7 +136,7 @@ def redact_result(result: CampaignResult) -> CampaignResult:
 
 
 class ProgressPrinter:
-    """Prints a campaign's progress on stderr, and repeats an unchanged line only rarely."""
+    """Prints a campaign's progress on stderr, when it changes. cli/progress.py repeats it."""
 
     def __init__(
         self, get_time: Callable[[], float] = time.monotonic, *, shows_details: bool = False
@@ -155,10 +156,12 @@ class ProgressPrinter:
         now, line = self._get_time(), format_progress(status)
         if status.elapsed_s != self._elapsed_s:
             self._elapsed_s, self._advanced_at = status.elapsed_s, now
-        interval_s = REPEAT_INTERVAL_S if line == self._last_line else PROGRESS_INTERVAL_S
-        if now >= self._printed_at + interval_s or status.is_settled:
+        set_activity(line + _describe_wait(status, now - self._advanced_at))
+        if (line != self._last_line and now >= self._printed_at + PROGRESS_INTERVAL_S) or status.is_settled:
             self._printed_at, self._last_line = now, line
-            output.print_progress(line + _describe_wait(status, now - self._advanced_at))
+            output.print_progress(line)
+        if status.is_settled:
+            set_activity("writing the bundles, and stopping the cluster")
         if now >= self._startup_note_at:
             self._startup_note_at = math.inf
             if not status.cpu_seconds and not status.is_settled:
@@ -167,7 +170,7 @@ class ProgressPrinter:
 
 def _describe_wait(status: CampaignStatus, unchanged_s: float) -> str:
     """Return a suffix that explains a long `unchanged_s`, the time since `status.elapsed_s` advanced."""
-    if unchanged_s < REPEAT_INTERVAL_S or not status.elapsed_s or status.close_reason is not None:
+    if unchanged_s < WAIT_NOTE_DELAY_S or not status.elapsed_s or status.close_reason is not None:
         return ""
     return f" (in progress for {unchanged_s:.0f} s; only completed work is counted)"
 

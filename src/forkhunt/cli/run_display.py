@@ -13,13 +13,14 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TaskProgressColumn
 from rich.table import Column
 
 from forkhunt.cli.output import print_progress
+from forkhunt.cli.progress import pause_progress
 from forkhunt.cli.report_groups import group_reports
 from forkhunt.cluster.admin.local_run import CampaignResult, ProgressCallback
 from forkhunt.cluster.admin.text import format_verdict
 from forkhunt.cluster.api import CampaignStatus, Finding, format_report_title
 from forkhunt.model.text import escape_line
 
-_MAX_VERDICT_LINES: Final = 7
+_MAX_VERDICT_LINES: Final = 8
 _BAR_WIDTH: Final = 16
 
 
@@ -28,9 +29,12 @@ def show_progress_bar() -> Iterator[ProgressCallback]:
     """Yield the callback of a bar on stderr, which is erased after the block."""
     text = TextColumn("{task.description}", markup=False, table_column=Column(no_wrap=True, ratio=1))
     columns = SpinnerColumn(), BarColumn(_BAR_WIDTH), TaskProgressColumn(), text
-    with Progress(
-        *columns, console=Console(stderr=True), transient=True, expand=True, redirect_stdout=False
-    ) as progress:
+    with (
+        pause_progress(),
+        Progress(
+            *columns, console=Console(stderr=True), transient=True, expand=True, redirect_stdout=False
+        ) as progress,
+    ):
         task = progress.add_task("starting the cluster", total=1)
 
         def update_bar(status: CampaignStatus, new_findings: list[Finding]) -> None:

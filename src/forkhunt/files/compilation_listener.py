@@ -17,6 +17,10 @@ progress_listener: Final[ContextVar[Callable[[], None]]] = ContextVar(
 )
 
 
+# Is called after each run, on any runtime.
+run_listener: Final[ContextVar[Callable[[], None]]] = ContextVar("run_listener", default=lambda: None)
+
+
 def mark_compilation() -> AbstractContextManager[object]:
     """Return the context for a block that compiles code."""
     return compilation_listener.get()()

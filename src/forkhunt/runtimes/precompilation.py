@@ -82,7 +82,7 @@ def compile_package(
         if any(map(path.read_bytes().__contains__, _MARKERS)):
             import_module(".".join(path.relative_to(root).with_suffix("").parts))
     cpu_target.target_context.refresh()  # Imports numba's implementations once for all forks.
-    # Each fork has one thread, and no lock that another could hold.
+    # The only other thread, that of cli/progress.py, holds no lock that a fork needs.
     with multiprocessing.get_context("fork").Pool(process_count or _count_processes(0)) as pool:
         pool.map(_run_job, range(len(JOBS)), chunksize=1)
 

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Final, NamedTuple
 
+from forkhunt.files.compilation_listener import run_listener
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.interface import Runtime
@@ -54,5 +55,6 @@ def listen_to_runs(listener: Listener) -> Iterator[None]:
 
 def publish_observation(observation: Observation) -> None:
     """Pass `observation` to the listener. Outside a task, as in `forkhunt simulate`, there is none."""
+    run_listener.get()()
     if listener := _listener.get():
         listener(observation)

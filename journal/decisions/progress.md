@@ -1,0 +1,20 @@
+# One thread shows the progress of every command
+
+Date: 2027-01-10
+
+## Problem
+
+Each command printed its own progress, so each new stage could be silent: `debug` for 11 s, and `run` for 30 s outside a terminal.
+
+## Design
+
+The entry point starts one thread, which prints a line after 3 s without one. The line has the command's activity, whether it compiles, and the number of finished runs.
+That replaces the thread of `replay`, and the repetition of unchanged lines in `run` and `check`. The interval grows to 5% of the elapsed time, and at most a minute. At 3 s throughout, `gate --wait` would
+print 86,000 lines in a campaign of 72 hours, and now prints about 4,400.
+
+| Option | Why not |
+|---|---|
+| A callback in each slow loop | The slowest stages are single calls: a compilation, a download, one run of daemons. |
+| A timer signal | `replay --timeout` has it, and it would interrupt the system calls of the native runtime. |
+
+The thread writes to the descriptor, because compilation forks, and a child would inherit a held lock of `sys.stderr`. [The manual](../../docs/performance.md#commands) has the longest silence of each command.
