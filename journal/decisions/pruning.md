@@ -29,7 +29,14 @@ After a replay, the count of hits that found no room in the regression set lacks
 
 **Checkpoints.** A version that is raised by hand was forgotten once, so two guards remain. The header has a hash of every field of the state and the records, and a release ignores a checkpoint with a field that it
 lacks. That also keeps a rollback from skipping an unknown record. A test compares a stored checkpoint of each fixture's log with a replay by the current source.
-An upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION` still replays the log once, as does the upgrade from 7df98ba.
+An upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION` still replays the log once, as does the upgrade from 7df98ba. `coordinator --prepare` does that before the
+old release stops, into a file in the coordinator's directory, since the old coordinators keep overwriting the storage nodes' checkpoint.
+
+| Option for such an upgrade | Why not |
+|---|---|
+| Convert the old checkpoint | The state lacks what a new reducer reads from the records. A converted segment would also get other indexes than a replayed one, and coordinators must agree on those. |
+| Replay all but the units, and take their totals from the old checkpoint | The corpus, the analyses and the reruns of a year are still millions of records. |
+| Restart one coordinator early, and let it replay | It can write a record that the old ones refuse, and the cluster has one coordinator less for hours. |
 
 **Measured** at d13346db, on the synthetic year of `benchmarks/fleet_store.py --checks 182500 --build-sets 27 --hours 72`. A coordinator whose reducer had another source text answered 4.1, 1.5 and 1.1 s after its start,
 with 88 MiB. The first of these includes the start of the storage nodes. That checkpoint was current. A real one is up to 200,000 records old, which adds about 26 s at the study's rate. The space and time of a large prune were not measured.

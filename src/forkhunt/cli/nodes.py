@@ -95,18 +95,51 @@ def run_storage(node: ServerOptions) -> None:
 
 
 @options.expand_parameter("node", ServerOptions)
-def run_coordinator(node: ServerOptions) -> None:
+def run_coordinator(
+    node: ServerOptions,
+    prepares: Annotated[
+        bool,
+        typer.Option(
+            "--prepare", help="Read the log for this release's first start and exit, while the old one runs."
+        ),
+    ] = False,
+) -> None:
     """Run a coordinator. Its directory holds how far it has read the log, and a cache of builds."""
     from forkhunt.cluster.coordinator.http.server import serve_coordinator
     from forkhunt.cluster.transport.serving import run_until_stopped
     from forkhunt.web.assets import create_asset_routes
 
     cluster = Cluster(node.cluster_directory, storage=node.storage or ())
+    if prepares:
+        _prepare_coordinator(cluster, node)
+        return
     with node.run_node(f"coordinator-{node.index}"):
         listener = node.open_listener(cluster.coordinators)
         run_until_stopped(
             serve_coordinator(cluster, node.directory, listener, create_asset_routes(), node.index)
         )
+
+
+def _prepare_coordinator(cluster: Cluster, node: ServerOptions) -> None:
+    import uvloop
+
+    from forkhunt.cluster.coordinator.replication.preparation import prepare_checkpoint
+    from forkhunt.cluster.transport.peers import connect_storage, create_session
+
+    async def read_log() -> int:
+        async with create_session(cluster, "coordinator") as session:
+            return await prepare_checkpoint(
+                connect_storage(session, cluster),
+                node.directory,
+                lambda count: output.print_progress(f"{count:,} records read"),
+            )
+
+    if not node.directory.is_dir():
+        raise InputError(
+            f"--data-dir {node.directory} does not exist; expected that of the running coordinator"
+        )
+    count = uvloop.run(read_log())
+    output.print_result({"record_count": count}, f"prepared a checkpoint of {count:,} records", node.as_json)
 
 
 @options.expand_parameter("node", NodeOptions)

@@ -96,13 +96,13 @@ async def serve_coordinator(
             asyncio.TaskGroup() as group,
         ):
             # This waits for the storage nodes, and requests are refused meanwhile.
-            state.replace_content(await checkpoint.load_checkpoint(nodes))
+            state.replace_content(await checkpoint.load_checkpoint(nodes, directory))
             mark = HighWaterMark(directory, coordinator.log, state)
             group.create_task(coordinator.log.serve_waiters(mark.validate_state))
             group.create_task(mark.write_periodically())
             group.create_task(coordinator.scheduler.run_passes())
             group.create_task(coordinator.estimator.sample_periodically())
-            group.create_task(checkpoint.write_checkpoints(nodes, state))
+            group.create_task(checkpoint.write_checkpoints(nodes, state, directory))
             group.create_task(pruning.prune_cache(coordinator.builds, state))
             if index is not None:
                 group.create_task(
