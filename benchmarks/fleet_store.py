@@ -48,6 +48,8 @@ FINDINGS_PER_RELEASE = 11
 CLASS_FILLING_UNIT_COUNT = 200
 # With 1,000 workers, the sampler analyzes at most about this many hits of each class in 72 hours.
 SAMPLES_PER_CLASS = 270
+# Those of a small fleet would get one task, and one unit, for each 32 of a year's 2.7 million hits.
+RERUN_EXECUTOR_COUNT = 2880
 FAILED_CHECK_SHARE = 0.05
 # Neither the size of a hit nor a finished sample changes the state. A year has this share of both.
 EARLIER_RELEASE_SCALE = 0.02
@@ -89,7 +91,7 @@ class History(MemoryCluster):
     def run_checks(self, campaign: str) -> None:
         """Run the rechecks and reruns that the builds of the open `campaign` owe."""
         while reruns.has_tasks(self.state, self.get_builds(campaign)):
-            for assignment in self.poll_tasks("machine/0", 64, 64):
+            for assignment in self.poll_tasks("machine/0", RERUN_EXECUTOR_COUNT, RERUN_EXECUTOR_COUNT // 2):
                 self.submit_outcome("machine/0", assignment.task, *self.run_task(assignment))
 
     def fill_hit_classes(self, campaign: str, cause_index: int, unit_count: int, hit_size: int) -> None:

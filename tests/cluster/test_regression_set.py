@@ -22,6 +22,7 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
 from forkhunt.cluster.coordinator.state.reducer import apply_record
+from forkhunt.cluster.coordinator.state.segments import IdSet
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.worker import results
 from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Observations, Statistics
@@ -225,6 +226,16 @@ def test_scenario_that_several_releases_find_is_rerun_once():
         releases.search_release(release, create_outcome(a=40), create_outcome(a=50))
     assert releases.verify_release(3).verdict == "clean"
     assert releases.count_classes() == {"a": 50}
+
+
+def test_set_of_ids_is_exact_and_independent_of_their_order():
+    ids = [api.compute_id("hit", index) for index in range(20_000)]
+    forward, backward = IdSet(), IdSet()
+    for first, last in zip(ids[::2] * 2, reversed(ids[::2] * 2), strict=True):
+        forward.add_id(first)
+        backward.add_id(last)
+    assert forward == backward and sum(map(len, forward.buckets.values())) == 8 * len(ids[::2])
+    assert [item for item in ids if item in forward] == ids[::2]
 
 
 def test_blocked_builds_do_not_rerun_the_hits_of_their_own_findings():

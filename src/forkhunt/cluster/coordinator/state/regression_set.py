@@ -55,7 +55,8 @@ def add_hits(state: CoordinatorState, stream: int, record: HitsKept) -> None:
         state, builds, kind, stream, record.scenarios, record.hit_count, record.report_kind, record.finding
     )
     regression_set = get_regression_set(state, builds)
-    regression_set.scenario_ids.update(record.scenario_ids)
+    for scenario_id in record.scenario_ids:
+        regression_set.scenario_ids.add_id(scenario_id)
     for hit_class in record.hit_classes:
         for counts in (regression_set.class_counts.setdefault(record.finding, {}), builds.class_counts):
             counts[hit_class] = counts.get(hit_class, 0) + 1

@@ -1,12 +1,41 @@
 """The data of a protocol's regression set. `regression_set.py` extends it, and `reruns.py` runs it."""
 
-from bisect import bisect_right
+import sys
+from bisect import bisect_left, bisect_right
+from typing import Final
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from forkhunt.cluster.streams import Position
 from forkhunt.cluster.tasks import BatchKind
 from forkhunt.model.finding import ReportKind
+
+# With a year's 3 million ids, a bucket has 6 kB, which each addition copies.
+_BUCKET_BIT_COUNT: Final = 12
+
+
+class IdSet(Struct):
+    """Ids from `compute_id`, in 8 bytes each. As strings they take 100, and delay every checkpoint."""
+
+    # By the leading bits of the hash: the ascending hashes.
+    buckets: dict[int, bytes] = {}
+
+    def __contains__(self, item_id: str) -> bool:
+        return self._find_id(item_id)[2]
+
+    def add_id(self, item_id: str) -> None:
+        """Add `item_id`. Every order gives the same `buckets`."""
+        value, index, is_found = self._find_id(item_id)
+        if not is_found:
+            bucket = self.buckets.get(key := value >> 64 - _BUCKET_BIT_COUNT, b"")
+            self.buckets[key] = bucket[: 8 * index] + value.to_bytes(8, sys.byteorder) + bucket[8 * index :]
+
+    def _find_id(self, item_id: str) -> tuple[int, int, bool]:
+        """Return the hash in `item_id`, its index in its bucket, and whether it is there."""
+        value = int(item_id[-16:], 16)
+        hashes = memoryview(self.buckets.get(value >> 64 - _BUCKET_BIT_COUNT, b"")).cast("Q")
+        index = bisect_left(hashes, value)
+        return value, index, index < len(hashes) and hashes[index] == value
 
 
 class Segment(Struct):
@@ -51,6 +80,6 @@ class RegressionSet(Struct):
     # By finding id and hit class: the number of kept hits. Hits without a finding are under "".
     class_counts: dict[str, dict[str, int]] = {}
     # The `HitsKept.scenario_ids`.
-    scenario_ids: set[str] = set()
+    scenario_ids: IdSet = field(default_factory=IdSet)
     # The hits that the bounds of their classes have left out.
     unkept_count: int = 0
