@@ -159,10 +159,7 @@ class History(MemoryCluster):
                 item if isinstance(item, RETAINED_TYPES) else EMPTY_RECORD
                 for item in self.log.records[start:]
             )
-            print(
-                f"candidate {index}: {len(self.log.records):,} records, {time.process_time():.0f} CPU seconds",
-                flush=True,
-            )
+            print(f"candidate {index}: {len(self.log.records):,} records, {time.process_time():.0f} CPU s")
 
     def get_builds(self, campaign: str):
         return self.state.builds[self.state.campaigns[campaign].build_set]

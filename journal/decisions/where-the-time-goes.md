@@ -89,3 +89,14 @@ No worker of the fix got a task for the first 21 s, although the fleet was idle.
 
 The report came back, and its cause is in [fix-behind-a-slow-step.md](../bugs/fix-behind-a-slow-step.md). The fixes of all seven findings and of all other
 reports were accepted without a closure.
+
+## The questions that those runs left
+
+The scale study named four things that only real machines can show. The runs above had one zone, no check, no pre-emption, and the design before the regression set.
+
+| Question | Why one machine cannot answer it | Smallest cluster |
+|---|---|---|
+| What do fsync and round trips between zones cost a pass, the gate and the fleet's use? | On 32 shared cores, the servers were runnable without a core for 25 to 34% of the time, which hides 30 ms. | Six servers in three zones, and two machines for 1,000 simulated workers and the queries |
+| What do checks cost when workers compile real builds, and 80% of them are pre-empted? | Processes on one machine share a cache of compiled code, and its cores. | 40 workers of 8 cores, so that a fifth of them is still several |
+| How large is the first wave of analyses, and how fast does a corpus spread? | The slow start's window is 64 executors, and grows fourfold in a round. | The same 320 executors |
+| Does one agent keep up with 64 executors? | No machine with 64 cores is available. | The agents' CPU time in that run, extrapolated |
