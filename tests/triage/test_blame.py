@@ -82,6 +82,15 @@ def test_recheck_names_the_old_culprits_that_still_have_the_fault(build_clients,
     assert cause.summary == f"{' and '.join(expected)}: computes another state"
 
 
+def test_fault_at_an_earlier_height_explains_a_deviation(build_clients, load_engine):
+    """go accepts a forged catch-up at height 4, and so votes at height 5. rust has a wrong value later."""
+    simulator = load_engine(build_clients(["catch-up-tip-unchecked", "reward-remainder-tie"])).simulator
+    scenario = load_scenario(SCENARIOS / "earlier-fault-before-a-deviation.toml")
+    deviations = run_with_shadows(simulator, scenario).deviations
+    deviation = next(item for item in deviations if (item.node, item.time_ms, item.height) == (3, 3277, 5))
+    assert assign_blame(simulator, scenario, deviation).culprits == ("go",)
+
+
 def test_later_fault_of_a_build_does_not_explain_its_deviation(build_clients, load_engine):
     """go accepts a forged catch-up, and so omits a correct precommit of c. c breaks a rule a second later."""
     bugs = ["catch-up-tip-unchecked", "finalize-on-prevote-quorum", "rollback-keeps-account"]

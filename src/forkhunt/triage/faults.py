@@ -17,12 +17,16 @@ from forkhunt.simulator.step_log import KernelStepLog
 
 
 class Fault(NamedTuple):
-    """`basis` shows that `client` is at fault on `node`. `time_ms` is 0 if the time is unknown."""
+    """`basis` shows that `client` is at fault on `node`. `time_ms` is 0 if the time is unknown.
+
+    `height` is that of a broken rule or a wrong value.
+    """
 
     basis: BlameBasis
     client: str
     node: int
     time_ms: int = 0
+    height: int = NO_HEIGHT
 
 
 def group_faults(faults: Iterable[Fault]) -> FaultyBuilds:
@@ -33,27 +37,27 @@ def group_faults(faults: Iterable[Fault]) -> FaultyBuilds:
     return builds
 
 
-def _list_last_finalizations(run: Run, height: int) -> Iterator[Finalization]:
-    """Yield each node's last finalization up to `height`. A wrong state stays wrong at later heights."""
+def _list_last_finalizations(run: Run, height: int) -> Iterator[tuple[Finalization, int]]:
+    """Yield each node's last finalization up to `height`, and its time. A wrong state stays wrong."""
     records = run.memory.get_records()
     is_selected = (records["kind"] == abi.FINALIZE) & (records["node"] < len(run.scenario.clients))
     records = records[is_selected & (records["height"] <= height)]
     for node, index in {node: index for index, node in enumerate(records["node"].tolist())}.items():
-        yield decode_finalization(
-            node, run.client_names[records[index]["client"]], read_payload(records[index])
-        )
+        record = records[index]
+        report = decode_finalization(node, run.client_names[record["client"]], read_payload(record))
+        yield report, int(record["time"])
 
 
 def _list_wrong_values(run: Run, height: int, nodes: Collection[int]) -> Iterator[Fault]:
     formatter, history = run.protocol.create_formatter(run.scenario), MessageHistory(run.memory)
     expected_values: dict[tuple[int, bytes], bytes | None] = {}
-    for report in _list_last_finalizations(run, height):
+    for report, time_ms in _list_last_finalizations(run, height):
         if report.node not in nodes:
             continue
         if (key := (report.height, report.value)) not in expected_values:
             expected_values[key] = formatter.compute_expected_value(history, *key)
         if expected_values[key] not in (None, report.value):
-            yield Fault("reference_model", report.client, report.node)
+            yield Fault("reference_model", report.client, report.node, time_ms, report.height)
 
 
 def _list_broken_rules(violations: Iterable[Violation], node: int | None) -> Iterator[Fault]:
@@ -62,7 +66,7 @@ def _list_broken_rules(violations: Iterable[Violation], node: int | None) -> Ite
         if not violation.other_suspects and node in (None, violation.node, *violation.violating_nodes):
             # Of several violating nodes, this is the time of the first.
             faulty_node = violation.node if node is None else node
-            yield Fault("broken_rule", violation.client, faulty_node, violation.time_ms)
+            yield Fault("broken_rule", violation.client, faulty_node, violation.time_ms, violation.height)
 
 
 def _list_evident_faults(result: RunResult) -> Iterator[Fault]:
@@ -94,8 +98,8 @@ def list_node_faults(simulator: Simulator, scenario: Scenario, node: int, height
 
     def observe_node(run: Run, result: RunResult) -> RunResult:
         # `result` has only the first violation of each client and rule, unless its height has a fork.
-        violations = run.protocol.find_violations(scenario, KernelStepLog(run, [height]))
-        relevant = (item for item in violations if item.height in (height, NO_HEIGHT))
+        violations = run.protocol.find_violations(scenario, KernelStepLog(run, range(height + 1)))
+        relevant = (item for item in violations if item.height <= height or item.height == NO_HEIGHT)
         faults.extend((*_list_broken_rules(relevant, node), *_list_wrong_values(run, height, [node])))
         # A node that has gone past `height` failed too late to explain it.
         has_passed = run.memory.nodes["finalized_height"][node] > height

@@ -8,7 +8,7 @@ from forkhunt.model.behavior import Deviation, ValueDifference
 from forkhunt.model.blame import Blame, decide_blame
 from forkhunt.model.finding import Report
 from forkhunt.model.scenario import Scenario
-from forkhunt.model.violation import Violation
+from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator
@@ -21,11 +21,11 @@ from forkhunt.triage.substitution import create_uniform_scenario, replace_client
 def _blame_comparison(
     simulator: Simulator, scenario: Scenario, difference: Deviation | ValueDifference
 ) -> Blame:
-    """Put each build on the node of `difference`, and look for a fault of its own at that height.
+    """Put each build on the node of `difference`, and look for a fault of its own that explains it.
 
-    A fault after the deviation does not explain it, but a build that replaces the node's has other timing.
-    Its later fault therefore counts if neither side has an earlier one. If both sides have a fault, the
-    smaller is named, because the report is about its output.
+    Faults at that height decide first, and then those at earlier heights. One after the deviation counts
+    last, and only as a wrong value or in a build that replaces the node's, which has other timing. If both
+    sides have a fault, the smaller is named, because the report is about its output.
     """
     node, sides = difference.node, sorted((difference.clients, difference.other_clients), key=len)
     end_ms = difference.time_ms if isinstance(difference, Deviation) else math.inf
@@ -39,14 +39,13 @@ def _blame_comparison(
             if item.client == name
         ]
 
-    for allows_later, side in product((False, True), sides):
-        faults = [
-            fault
-            for name in side
-            for fault in list_faults(name)
-            if fault.time_ms <= end_ms or (allows_later and name != scenario.clients[node])
-        ]
-        if faults:
+    def rank_fault(fault: Fault) -> int | None:
+        if fault.time_ms <= end_ms:
+            return int(fault.height not in (difference.height, NO_HEIGHT))
+        return 2 if fault.client != scenario.clients[node] or fault.basis == "reference_model" else None
+
+    for rank, side in product(range(3), sides):
+        if faults := [fault for name in side for fault in list_faults(name) if rank_fault(fault) == rank]:
             return decide_blame(group_faults(faults), side)
     return decide_blame({}, chain(*sides))
 

@@ -57,11 +57,11 @@ class Roles:
             self._faulty = ()
         self._subjects = report.symptom.subjects if report else ()
         self.upgrades = sorted(list_intended_upgrades(scenario))
-        self._has_independent_clients = lineage.has_independent_clients(needs_declarations=is_daemon)
+        self.has_independent_clients = lineage.has_independent_clients(needs_declarations=is_daemon)
         old_digests = {release.file_digest for release in lineage.old.values()}
         changed = [name for name, release in lineage.new.items() if release.file_digest not in old_digests]
         self._successors = {name: lineage.list_successors(name) for name in self.culprits}
-        if is_daemon and not self._has_independent_clients:
+        if is_daemon and not self.has_independent_clients:
             # All are releases of one daemon, and a campaign can drop the faulty one for an existing one.
             self._successors = {
                 name: list(dict.fromkeys([*successors, *changed])) or list(lineage.new)
@@ -95,7 +95,7 @@ class Roles:
         """
         if self.upgrades:
             successors = {name: self._list_upgraded_builds(name) for name in self._list_upgraded_roles()}
-        elif self._has_independent_clients or len(self.culprits) == len(self._lineage.old):
+        elif self.has_independent_clients or len(self.culprits) == len(self._lineage.old):
             return []
         else:
             successors = self._successors
@@ -137,7 +137,7 @@ class Roles:
 
     def find_missing_reference(self) -> FixReason | None:
         """Return a reason if the new builds can agree only because the correct one has left."""
-        if self._is_declared or self._has_independent_clients:
+        if self._is_declared or self.has_independent_clients:
             return None
         if not self.successors:
             return FixReason("no_successor", self.culprits)

@@ -5,15 +5,16 @@ agreement counts only if it has followed the run up to the step at which the old
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from itertools import chain, combinations, product
 from typing import Final, NamedTuple
 
 from forkhunt.model import abi
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.fixes import FixEvidence, FixReason
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.violation import NO_HEIGHT
+from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.observers.symptoms import compare_values
 from forkhunt.simulator.history import decode_finalization
@@ -21,8 +22,8 @@ from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.run import NEVER, get_faulty_nodes
 from forkhunt.triage import tuning
 from forkhunt.triage.detection.stalls import Stall
-from forkhunt.triage.faults import list_run_faults
-from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shadows
+from forkhunt.triage.faults import list_node_faults, list_run_faults
+from forkhunt.triage.substitution import create_uniform_scenario, has_exact_shadows, replace_client
 from forkhunt.triage.verification.build_comparison import BuildComparison, NodeComparison
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.exercise import OldHit
@@ -63,6 +64,21 @@ def _find_difference(left: BuildOutputs, right: BuildOutputs) -> _Step:
     return min((step for step, _ in _list_votes(left) ^ _list_votes(right)), default=_NEVER)
 
 
+def _list_heights(step: _Step, builds: Iterable[BuildOutputs]) -> list[int]:
+    outputs = (item for build in builds for item in build.outputs.values())
+    return [item.height for item in outputs if item.payload and _get_step(item) == step]
+
+
+def _is_part_of_hit(hit: OldHit, node: int, name: str, step: _Step) -> bool:
+    """Test whether `hit` is a deviation of `node` that the build `name` can have caused in `step`."""
+    item = hit.evidence
+    return (
+        isinstance(item, Deviation)
+        and (item.node == node and step[0] <= item.time_ms)
+        and name in (*item.clients, *item.other_clients)
+    )
+
+
 def _compare_to_hit(hit: OldHit, step: _Step, pair: tuple[BuildOutputs, BuildOutputs]) -> int:
     """Return -1, 0 or 1 if the difference of `pair` in `step` is before, at or after the symptom of `hit`."""
     match hit.evidence:
@@ -72,12 +88,7 @@ def _compare_to_hit(hit: OldHit, step: _Step, pair: tuple[BuildOutputs, BuildOut
             height = min(hit.result.finalized_heights.values(), default=0) + 1
         case evidence:
             height = getattr(evidence, "height", NO_HEIGHT)
-    heights = [
-        item.height
-        for build in pair
-        for item in build.outputs.values()
-        if item.payload and _get_step(item) == step
-    ]
+    heights = _list_heights(step, pair)
     # The step that finalizes a height can vote for the next.
     return 0 if height == NO_HEIGHT else -1 if max(heights) < height else int(min(heights) > height + 1)
 
@@ -157,11 +168,13 @@ class ShadowChecker:
             return _Outcome()
         comparisons = self._comparison.compare_nodes(self._form.run, self._nodes, trial)
         outcomes = list(chain.from_iterable(map(self._check_node, self._nodes, comparisons)))
-        return _Outcome(
-            frozenset().union(*(item.disputing for item in outcomes)),
-            frozenset().union(*(item.repeating for item in outcomes)),
-            next((item.correction for item in outcomes if item.correction), None),
-        )
+        correction = next((item.correction for item in outcomes if item.correction), None)
+        repeating = {item.repeating for item in outcomes}
+        if correction and self._roles.has_independent_clients:
+            # The faulty step is corrected, so a step that all clients share differs from another old bug.
+            repeating.discard(frozenset(self._comparison.simulator.client_names))
+        disputing = (item.disputing for item in outcomes)
+        return _Outcome(frozenset().union(*disputing), frozenset().union(*repeating), correction)
 
     def _check_node(self, node: int, outputs: NodeComparison) -> Iterator[_Outcome]:
         old, new = outputs
@@ -172,16 +185,40 @@ class ShadowChecker:
             yield _Outcome(
                 frozenset(name for name in new if new[name].failure not in (None, *shared_failures))
             )
+        if (hit := self._form.hit) is None:
+            return
         # The other old builds can have bugs too, so each has its own first difference from a culprit.
         for culprit, other in product(self._roles.culprits, old):
             pair = old[culprit], old[other]
-            if (step := _find_difference(*pair)) == _NEVER or self._form.hit is None:
+            if (step := _find_difference(*pair)) == _NEVER or (order := _compare_to_hit(hit, step, pair)) > 0:
                 continue
-            order = _compare_to_hit(self._form.hit, step, pair)
+            is_misnamed = _is_part_of_hit(hit, node, other, step) and self._is_fault_of_other(
+                node, outputs, culprit, other, step
+            )
+            faulty = other if is_misnamed else culprit
             if order == 0:
-                yield self._check_step(node, outputs, culprit, step)
-            elif order < 0 and (culprit, other) not in self._unconditional_pairs:
-                yield _Outcome(correction=self._check_step(node, outputs, culprit, step).correction)
+                yield self._check_step(node, outputs, faulty, step)
+            elif (culprit, other) not in self._unconditional_pairs:
+                yield _Outcome(correction=self._check_step(node, outputs, faulty, step).correction)
+        # A broken rule needs no other old build to show its step. All can have left the run by then.
+        if isinstance(violation := hit.evidence, Violation) and violation.node == node:
+            step = min(_find_difference(old[violation.client], build) for build in new.values())
+            if step[0] == violation.time_ms and violation.client in self._roles.culprits:
+                yield _Outcome(correction=self._check_step(node, outputs, violation.client, step).correction)
+
+    def _is_fault_of_other(
+        self, node: int, outputs: NodeComparison, culprit: str, other: str, step: _Step
+    ) -> bool:
+        """Test whether independent clients all act as `culprit` up to `step`, where `other` has a fault."""
+        if other in self._roles.culprits or not (self._is_exact and self._roles.has_independent_clients):
+            return False
+        if any(_find_difference(outputs.old[culprit], build) <= step for build in outputs.new.values()):
+            return False
+        height = max(_list_heights(step, (outputs.old[culprit], outputs.old[other])))
+        variant = replace_client(self._form.scenario, (node,), other)
+        return any(
+            item.client == other for item in list_node_faults(self._form.simulator, variant, node, height)
+        )
 
     @cached_property
     def _unconditional_pairs(self) -> set[tuple[str, str]]:
