@@ -17,6 +17,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.certificates import issue_certificate
@@ -80,7 +81,7 @@ def test_printed_command_closes_the_item_for_this_and_later_releases(releases, c
     assert f"the fix of {item} (alpha) is inconclusive" in reason and "2 of 20 runs" in reason
     command = shlex.split(next_step.removeprefix("    next: forkhunt "))
     assert run_command([*command, "--json"]) == 0
-    closure = json.loads(capsys.readouterr().out)
+    [closure] = json.loads(capsys.readouterr().out)["closures"]
     assert (closure["action"], closure["subject"], closure["clients"]) == ("close", item, ["alpha"])
 
     for campaign in (fixed, releases.run_release(**NO_EVIDENCE), releases.run_release(**NO_EVIDENCE)):
@@ -94,6 +95,28 @@ def test_printed_command_closes_the_item_for_this_and_later_releases(releases, c
     assert f"closed by admin: {item} (alpha)" in capsys.readouterr().out
     assert f"| `{item}` | `alpha` | `admin` |" in paths[0].read_text()
     assert f'classname="forkhunt.closures" name="{item}"' in paths[1].read_text()
+
+
+def test_one_command_closes_the_finding_and_the_report_of_one_cause(cluster, capsys, monkeypatch):
+    releases = Releases(cluster, "finding")
+    campaign = releases.run_release(witnesses={"fork": "bug"}, traps=("trap",))
+    cluster.admin.submit_scenarios(campaign, [b"fork", b"trap"])
+    verdict = releases.get_verdict(campaign)
+    [finding], [report] = verdict.findings, verdict.blocking_reports
+    fixed = releases.run_release(**NO_EVIDENCE)
+
+    def list_commands():
+        reasons = (item for item in releases.get_verdict(fixed).reasons if item.code == "inconclusive")
+        return sorted({item.command.partition(" --")[0] for item in reasons})
+
+    assert list_commands() == [f"forkhunt findings close {item}" for item in (finding, report)]
+    monkeypatch.setattr(grouping, "link_reports", lambda *_: {report: finding})
+    assert list_commands() == [f"forkhunt findings close {finding} {report}"]
+    options = ["--campaign", fixed, "--reason", "commit 1a2b", "--cluster", str(cluster.directory)]
+    assert run_command(["findings", "close", finding, "report-0", report, *options]) == 2
+    assert f"'report-0' is not the id of a finding or a report; closed {finding}" in capsys.readouterr().err
+    verdict = releases.get_verdict(fixed)
+    assert (verdict.verdict, verdict.closure_count) == ("clean", 2)
 
 
 def test_closed_bug_that_returns_blocks_and_its_next_fix_needs_a_decision(releases):

@@ -13,9 +13,11 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
 from forkhunt.cluster.admin.text import format_earlier_report, format_finding, format_report
 from forkhunt.cluster.api import BuildSet, Decision, DecisionAction, DecisionRequest, is_report_id
+from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.explain.wording import convert_cause, format_evidence, format_stored_values
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 from forkhunt.model.campaign import Labels
+from forkhunt.model.errors import InputError
 
 app = typer.Typer()
 
@@ -148,8 +150,8 @@ def waive_reason(
 
 @app.command("close")
 @options.pass_client
-def close_item(
-    item: ItemArgument,
+def close_items(
+    items: Annotated[list[str], typer.Argument(metavar="ID...", help="The finding and reports of one bug.")],
     campaign: Annotated[
         str, typer.Option("--campaign", metavar="ID", help="The campaign on the fixed builds.")
     ],
@@ -158,7 +160,15 @@ def close_item(
     as_json: output.JsonOption = False,
 ) -> None:
     """Accept an inconclusive fix, for this and all later releases. If the bug returns, it blocks again."""
-    _make_decision(client, "close", item, reason, campaign, as_json)
+    closures, errors = [], []
+    for item in dict.fromkeys(items):
+        try:
+            closures.append(_request_decision(client, "close", item, reason, campaign))
+        except RequestError as error:
+            errors.append(str(error))
+    if errors:
+        raise InputError("; ".join([*errors, *(f"closed {closure.subject}" for closure in closures)]))
+    output.print_result({"closures": closures}, "\n".join(map(_format_decision, closures)), as_json)
 
 
 @app.command("blame")
@@ -213,6 +223,13 @@ def _format_builds(build_set: BuildSet, labels: Labels) -> list[str]:
     return [f"campaign: {labels.name}", *lines] if labels.name else lines
 
 
+def _request_decision(
+    client: ClusterClient, action: DecisionAction, subject: str, reason: str, target: str | None
+) -> Decision:
+    request = DecisionRequest(f"{action}-{secrets.token_hex(8)}", action, subject, reason, target)
+    return client.make_decision(request)
+
+
 def _make_decision(
     client: ClusterClient,
     action: DecisionAction,
@@ -221,8 +238,7 @@ def _make_decision(
     target: str | None,
     as_json: bool,
 ) -> None:
-    request = DecisionRequest(f"{action}-{secrets.token_hex(8)}", action, subject, reason, target)
-    decision = client.make_decision(request)
+    decision = _request_decision(client, action, subject, reason, target)
     output.print_result(decision, _format_decision(decision), as_json)
 
 

@@ -140,7 +140,7 @@ export async function updateItem(requestedId, campaign, signal) {
     "Export": `forkhunt findings export ${id}${detail.occurrences?.length > 1 ? ` --campaign ${campaign.id}` : ""}`,
     "Replay": replay,
     "Test a fix": `${replay} --builds campaign.toml`,
-    ...(offersClosure ? { "Close (admin)": `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
+    ...(offersClosure ? { "Close (admin)": nextStep ?? `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
     ...(isTie || (earlier?.clients ?? summary?.suspects)?.length > 1 ? { "Name the culprit (admin)": `forkhunt findings blame ${id} BUILD --reason TEXT` } : {}),
     ...((detail.finding ?? detail).ticket ? {} : { "Link its ticket (admin)": `forkhunt findings link ${id} URL` }),
     ...(hasProxy ? {} : { "Explain": `forkhunt explain ${id}.bundle --html ${id}.html` }),

@@ -1,10 +1,11 @@
 """The `inconclusive` reasons of a verdict. Their subjects hash stored codes, and never a message."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Final
 
 from forkhunt.cluster.api import Decision, Reason, compute_id
-from forkhunt.cluster.coordinator.gate import fixes, legacy_waivers
+from forkhunt.cluster.coordinator.gate import fixes, grouping, legacy_waivers
 from forkhunt.cluster.coordinator.gate.reports import is_report_applicable, list_culprits
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
@@ -15,6 +16,8 @@ from forkhunt.model.fix_messages import format_fix_reason
 _CONTRADICTING_CODES: Final = frozenset(("same_symptom", "repeated_output", "shadow_dispute", "substitution"))
 # With these the builds are shown to have the problem or its file, and a closure would accept that for ever.
 _UNCLOSABLE_CODES: Final = frozenset(("same_symptom", "unchanged_culprit"))
+# With these the next step is to declare the culprit.
+_BLAME_CODES: Final = frozenset(("tie", "unchanged_culprit"))
 _REOPENED_CODE: Final = "reopened"
 _REOPENED_MESSAGE: Final = "the bug returned after its fix or closure, and this fix has no evidence yet"
 # By code, for CI logs and limited readers. These texts have no seed, height, kind or event.
@@ -80,10 +83,13 @@ def find_inconclusive_fixes(
     state: CoordinatorState, campaign: CampaignState, builds: BuildState, waivers: Mapping[str, Decision]
 ) -> Iterator[Reason]:
     """Yield a reason for each item with an open check on `builds`, whether it is in `waivers` or not."""
-    for item in builds.rechecks:
-        checks = fixes.assess_fix(state, builds, item).open_checks
-        if not checks or not needs_fix(state, campaign, item):
-            continue
+    open_checks = {
+        item: checks
+        for item in builds.rechecks
+        if (checks := fixes.assess_fix(state, builds, item).open_checks) and needs_fix(state, campaign, item)
+    }
+    commands = _format_closure_commands(state, campaign, open_checks)
+    for item, checks in open_checks.items():
         codes = sorted({code for check in checks for code in _list_codes(check)})
         if all(code == "unreproduced" for code, _ in codes):
             subject = legacy_waivers.compute_untestable_subject(state, item)
@@ -104,19 +110,40 @@ def find_inconclusive_fixes(
             summary=f"{title}: {'; '.join(summaries)}; {counts}",
             item=item,
             clients=clients,
-            command=_format_command(campaign, item, subject, {code for code, _ in codes}),
+            command=commands.get(item) or _format_other_command(campaign, item, subject, checks),
         )
 
 
-def _format_command(campaign: CampaignState, item: str, subject: str, codes: set[str]) -> str:
-    if "unverified_successor" in codes:
+def _collect_codes(checks: Iterable[FixCheck]) -> set[str]:
+    return {code for check in checks for code, _ in _list_codes(check)}
+
+
+def _format_closure_commands(
+    state: CoordinatorState, campaign: CampaignState, open_checks: Mapping[str, list[FixCheck]]
+) -> dict[str, str]:
+    """Return, for each item whose next step is a closure, one command that closes all with its cause."""
+    other_codes = {"unverified_successor", *_CONTRADICTING_CODES, *_BLAME_CODES}
+    items = sorted(item for item in open_checks if other_codes.isdisjoint(_collect_codes(open_checks[item])))
+    links: dict[str, str] = {}
+    for origin in sorted({check.origin for item in items for check in open_checks[item]}):
+        links |= grouping.link_reports(state, state.builds[origin])
+    groups = defaultdict(list)
+    for item in items:
+        groups[grouping.list_merge_chain(state, links.get(item, item))[-1]].append(item)
+    return {
+        item: f"forkhunt findings close {' '.join(group)} --campaign {campaign.id} --reason TEXT"
+        for group in groups.values()
+        for item in group
+    }
+
+
+def _format_other_command(campaign: CampaignState, item: str, subject: str, checks: list[FixCheck]) -> str:
+    if "unverified_successor" in (codes := _collect_codes(checks)):
         # An item that reproduces cannot be closed.
         return f"forkhunt findings waive {subject} --campaign {campaign.id} --reason TEXT"
     if codes & _CONTRADICTING_CODES:
         return f"forkhunt findings export {item}"
-    if codes & {"tie", "unchanged_culprit"}:
-        return f"forkhunt findings blame {item} BUILD --reason TEXT"
-    return f"forkhunt findings close {item} --campaign {campaign.id} --reason TEXT"
+    return f"forkhunt findings blame {item} BUILD --reason TEXT"
 
 
 def find_closure_obstacle(checks: Iterable[FixCheck]) -> str | None:
