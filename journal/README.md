@@ -85,6 +85,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Snapshots and a step cache for daemons](decisions/native-snapshots.md) |
 | 2027-01-10 | [The executable specification as Ethereum's reference model](decisions/ethereum-reference-model.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
+| 2027-01-10 | [Three conditions of a fix](decisions/three-conditions-of-a-fix.md) |
 | 2027-01-10 | [What a verdict is worth](decisions/worth-of-a-verdict.md) |
 | 2027-01-10 | [What remains of the wrong answers known at 7df98ba](decisions/state-of-the-known-bugs.md) |
 | 2027-01-10 | [Where a campaign's time goes on a real fleet](decisions/where-the-time-goes.md) |
@@ -324,6 +325,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [All nodes of a daemon started in the same nanosecond](bugs/equal-clocks-at-the-start.md) |
 | 2027-01-10 | [An endless loop got no scenario, or `clean`](bugs/endless-loops.md) |
 | 2027-01-10 | [An unchanged minority held the fix of a bug that the majority shared](bugs/unchanged-minority-held-a-true-fix.md) |
+| 2027-01-10 | [Another build's bug held a true fix](bugs/another-bug-held-a-true-fix.md) |
 | 2027-01-10 | [Closures and fixes that gave a wrong `clean`](bugs/closures-that-gave-a-wrong-clean.md) |
 | 2027-01-10 | [Concurrent campaigns starved the downloads of builds](bugs/source-polls-starved-downloads.md) |
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |

@@ -262,11 +262,22 @@ def test_fix_of_a_constant_bug_counts_only_with_the_events_of_the_old_run(load_d
     assert result.codes == codes
 
 
-def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(load_daemons):
+@pytest.mark.parametrize(
+    "shift",
+    [
+        "HIDDEN_ID_SHIFT=7",
+        pytest.param(
+            "RARE_ID=-7",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has a true fix's outputs"),
+        ),
+    ],
+    ids=["stored", "in_memory"],
+)
+def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(load_daemons, shift):
     bug = "PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
     old, new = (
         load_daemons("chain_bugs", "PLAIN_VALUES", f"{bug} {item}")
-        for item in ("RELEASE=2 CONSTANT_BUG", "RELEASE=3 HIDDEN_ID_SHIFT=7")
+        for item in ("RELEASE=2 CONSTANT_BUG", f"RELEASE=3 {shift}")
     )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
     assert not verify_first_hit(old, new, [scenario]).is_fixed

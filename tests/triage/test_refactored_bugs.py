@@ -113,3 +113,10 @@ def test_fix_in_a_renamed_function_is_fixed(replay_release):
 )
 def test_other_amount_without_a_probed_comparison_is_no_fix(replay_release, add_bug, runtime):
     assert replay_release(add_bug(OLD_AMOUNT), add_bug(NEW_AMOUNT), runtime) == (125, ["untested_constant"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no constant of the old build is paired")
+def test_other_hash_function_without_a_comparison_is_no_fix(replay_release):
+    difference = f"(amount * amount + (amount >> 3) - {NEW_AMOUNT**2 + (NEW_AMOUNT >> 3)}ull)"
+    new = add_credit(f"(({difference} >> 1) - 1) >> 63")
+    assert replay_release(add_arithmetic(OLD_AMOUNT), new)[0] != 0

@@ -16,6 +16,9 @@
 #ifndef HIDDEN_ID_SHIFT
 #define HIDDEN_ID_SHIFT 0
 #endif
+#ifndef RARE_ID
+#define RARE_ID 0
+#endif
 #ifndef BOOT_US
 #define BOOT_US 1000000
 #endif
@@ -43,7 +46,7 @@ int main(void) {
         long value = 1000 * state.id + 10 * state.height;
 #endif
 #ifdef RARE_BUG
-        if (state.height == FAULT_HEIGHT && state.id == 0) FAULT;
+        if (state.height == FAULT_HEIGHT && state.id == RARE_ID) FAULT;
 #endif
 #ifdef FREQUENT_BUG
         if (state.height == FAULT_HEIGHT && state.id % 3 == 1) FAULT;

@@ -347,7 +347,7 @@ class TrialRunner:
         return bind_scenario(comparison.simulator, comparison.lineage.old_digests, variant, bindings)
 
     def _list_clusters(self, form_index: int, variant: Scenario) -> Iterator[_Cluster]:
-        """Yield the clusters of new builds, and those of step 4 in docs/fixing.md, for the old `variant`."""
+        """Yield the clusters of new builds, and the substitutions, for the old `variant`."""
         form, roles = self.forms[form_index], self.roles[form_index]
         simulator = apply_recorded_inputs(self.comparison.simulator, form.run, has_other_builds=True)[0]
         culprits = sorted(list_scenario_clients(variant).intersection(roles.culprits)) or roles.culprits
