@@ -2,8 +2,9 @@
 
 import pytest
 
-from forkhunt.protocols.ethereum.fork_choice import Block, Store, StoreChecker, decode_store
+from forkhunt.protocols.ethereum.fork_choice import StoreChecker
 from forkhunt.protocols.ethereum.reference import Checkpoint, Checkpoints
+from forkhunt.protocols.ethereum.store import Block, Store, decode_store
 
 
 def create_block(slot, parent, justified_epoch=0, unrealized_epoch=None):

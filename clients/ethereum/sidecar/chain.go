@@ -44,11 +44,15 @@ func (chain chainConfig) getFork(slot int) (string, []byte) {
 	return "electra", electraVersion
 }
 
+// getSlotTime returns the time at which percent of slot has passed.
+func (chain chainConfig) getSlotTime(slot, percent int) time.Time {
+	return chain.genesisTime.Add(chain.slotDuration * time.Duration(100*slot+percent) / 100)
+}
+
 // waitForSlot sleeps until percent of the next slot that has not reached that point, and returns that slot.
 func (chain chainConfig) waitForSlot(percent int) int {
-	firstTime := chain.genesisTime.Add(chain.slotDuration * time.Duration(percent) / 100)
-	slot := max(0, int((time.Since(firstTime)+chain.slotDuration)/chain.slotDuration))
-	time.Sleep(time.Until(firstTime.Add(time.Duration(slot) * chain.slotDuration)))
+	slot := max(0, int((time.Since(chain.getSlotTime(0, percent))+chain.slotDuration)/chain.slotDuration))
+	time.Sleep(time.Until(chain.getSlotTime(slot, percent)))
 	return slot
 }
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -141,12 +142,14 @@ func (node *observer) logBlocks() {
 		first, firstError := node.api.fetchStore()
 		node.chain.waitForSlot(25)
 		second, err := node.api.fetchStore()
+		// The plug-in relies on this: all blocks of this slot in the store are timely, and none of its votes count.
+		isBeforeAttestations := node.chain.getCurrentSlot() == slot && time.Now().Before(node.chain.getSlotTime(slot, 30))
 		node.logChain(root, loggedRoots)
 		for _, entry := range first.Nodes {
 			node.logChain(entry.Root, loggedRoots)
 		}
 		// A store that has not changed meanwhile is not in the middle of an update.
-		if firstError == nil && err == nil && reflect.DeepEqual(first, second) && node.chain.getCurrentSlot() == slot {
+		if firstError == nil && err == nil && reflect.DeepEqual(first, second) && isBeforeAttestations {
 			logEvidence("store", first.encodeContents(slot, startSlot))
 		}
 	}

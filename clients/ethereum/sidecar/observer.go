@@ -19,6 +19,15 @@ func (node *observer) hasValidator(index int) bool {
 	return node.firstValidator <= index && index < node.firstValidator+node.validatorCount
 }
 
+// logStart logs the node's validators, in the layout that forkhunt/protocols/ethereum/votes.py reads.
+func (node *observer) logStart() {
+	var encoded []byte
+	for _, number := range []int{node.chain.getCurrentSlot(), node.firstValidator, node.validatorCount, node.chain.validatorCount} {
+		encoded = append(encoded, encodeUint64(uint64(number))...)
+	}
+	logEvidence("start", encoded)
+}
+
 // fetchCheckpoints returns the finalized checkpoints after lastEpoch. A node can finalize several at once.
 func (node *observer) fetchCheckpoints(lastEpoch int) ([]string, error) {
 	finalized, err := node.api.fetchFinalizedCheckpoint()

@@ -1,57 +1,19 @@
-"""Checks a node's checkpoints and head against the specification's fork choice.
+"""Checks a node's checkpoints, head and weights against the specification's fork choice."""
 
-The weights are the node's own, because no API tells which votes it has counted.
-"""
-
-import struct
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from typing import Final, NamedTuple
+from typing import Final
 
 from forkhunt.model.violation import FORK_CHOICE, NO_HEIGHT, StepLog, Violation
-from forkhunt.protocols.ethereum.reference import Checkpoint, Checkpoints, read_checkpoints
+from forkhunt.protocols.ethereum.reference import Checkpoints, read_checkpoints
 from forkhunt.protocols.ethereum.slots import SLOTS_PER_EPOCH
+from forkhunt.protocols.ethereum.store import Block, Store, decode_store
 from forkhunt.protocols.ethereum.validity import JudgedRun
+from forkhunt.protocols.ethereum.votes import VoteHistory, collect_votes
+from forkhunt.protocols.ethereum.weights import WeightChecker
 
-# As in clients/ethereum/sidecar/store.go.
-_HEADER: Final = struct.Struct("<QQ32sQ32sQ32s")
-_WEIGHT: Final = struct.Struct("<32sQ")
 # A node follows the chain after this many slots in a row in which it has imported no older block.
 _MIN_STEADY_COUNT: Final = 2
-
-
-class Store(NamedTuple):
-    """A node's fork choice in `slot`. Its process has run since `start_slot`. `weights` is by block root."""
-
-    slot: int
-    start_slot: int
-    head: bytes
-    justified: Checkpoint
-    finalized: Checkpoint
-    weights: dict[bytes, int]
-
-
-class Block(NamedTuple):
-    """`realized` are the checkpoints in its state, and `unrealized` those at the end of its epoch."""
-
-    slot: int
-    parent_root: bytes
-    realized: Checkpoints
-    unrealized: Checkpoints
-
-    def get_checkpoints(self, slot: int) -> Checkpoints:
-        """Return those that count for a store in `slot`."""
-        return self.unrealized if self.slot // SLOTS_PER_EPOCH < slot // SLOTS_PER_EPOCH else self.realized
-
-
-def decode_store(data: bytes) -> Store | None:
-    """Return None if `data` is malformed."""
-    try:
-        slot, start_slot, head, *checkpoints = _HEADER.unpack_from(data)
-        weights = dict(_WEIGHT.iter_unpack(data[_HEADER.size :]))
-    except struct.error:
-        return None
-    return Store(slot, start_slot, head, Checkpoint(*checkpoints[:2]), Checkpoint(*checkpoints[2:]), weights)
 
 
 def _select_head(store: Store, blocks: Mapping[bytes, Block], pull_up_slot: int) -> bytes | None:
@@ -79,11 +41,12 @@ class StoreChecker:
     """Checks the successive stores of one node. `accepted_roots` are all blocks that it has had.
 
     A client that syncs imports blocks in batches, without their unrealized checkpoints, and takes the last
-    one for its head. So those two checks apply only to what it has imported in time.
+    one for its head. So the checks of those, and of the weights, apply only to what it has imported in time.
     """
 
-    def __init__(self, blocks: Mapping[bytes, Block]) -> None:
-        self._blocks = blocks
+    def __init__(self, blocks: Mapping[bytes, Block], history: VoteHistory | None = None) -> None:
+        self._blocks, self._history = blocks, history
+        self._weight_checker: WeightChecker | None = None
         self.accepted_roots: set[bytes] = set()
         self._previous: Store | None = None
         self._timely_roots: set[bytes] = set()
@@ -93,12 +56,15 @@ class StoreChecker:
         previous, self._previous = self._previous, store
         if previous is None or (previous.slot + 1, previous.start_slot) != (store.slot, store.start_slot):
             self._timely_roots, self._steady_count = set(), 0
+            self._weight_checker = self._history and WeightChecker(self._blocks, self._history)
             return
         new_roots = store.weights.keys() - previous.weights.keys()
         is_steady = all(self._blocks[root].slot >= previous.slot for root in new_roots)
         self._steady_count = (self._steady_count + 1) * is_steady
         if self._steady_count >= _MIN_STEADY_COUNT:
             self._timely_roots |= new_roots
+            if self._weight_checker:
+                self._weight_checker.add_blocks(new_roots, store)
 
     def _check_checkpoints(self, store: Store) -> str:
         """A checkpoint is at least that of each block in the store, and at most that of an accepted one."""
@@ -133,12 +99,16 @@ class StoreChecker:
             return ""
         return f"its head is 0x{store.head.hex()}, and its own weights give 0x{head.hex()}"
 
+    def _check_weights(self, store: Store) -> str:
+        checker = self._weight_checker
+        return checker.check_weights(store) if checker and self._steady_count >= _MIN_STEADY_COUNT else ""
+
     def check_store(self, store: Store) -> str:
         """Return what is wrong with the node's next `store`, or ""."""
         if not store.weights or not store.weights.keys() <= self._blocks.keys():
             return ""
         self._add_store(store)
-        return self._check_checkpoints(store) or self._check_head(store)
+        return self._check_checkpoints(store) or self._check_head(store) or self._check_weights(store)
 
 
 def list_fork_choice_violations(log: StepLog, run: JudgedRun) -> Iterator[Violation]:
@@ -153,7 +123,8 @@ def list_fork_choice_violations(log: StepLog, run: JudgedRun) -> Iterator[Violat
         for root, state in run.states.items()
     }
     valid_roots = {item.data: verdict.root for item, verdict in run.acceptances if not verdict.error}
-    checkers: defaultdict[int, StoreChecker] = defaultdict(lambda: StoreChecker(blocks))
+    history = collect_votes(log, run)
+    checkers: defaultdict[int, StoreChecker] = defaultdict(lambda: StoreChecker(blocks, history))
     clients: set[str] = set()
     for step, kind, data in run.evidence:
         if data in valid_roots:

@@ -65,7 +65,7 @@ class Ethereum(DescribedBftProtocol):
     signing_keys = ("first_validator", "last_validator")
     rule_descriptions = DescribedBftProtocol.rule_descriptions | {
         BLOCK_VALIDITY: "A node accepts a block exactly if the state transition of the specification does.",
-        FORK_CHOICE: "The checkpoints and the head of a node follow from its blocks and its own weights.",
+        FORK_CHOICE: "The checkpoints, weights and head of a node follow from the blocks and votes.",
     }
 
     def get_fault_limit(self, total_weight: int) -> int:

@@ -3,7 +3,7 @@
 import importlib
 import re
 import traceback
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, lru_cache, partial
 from typing import Any, Final, NamedTuple
@@ -77,6 +77,21 @@ class Verdict(NamedTuple):
     error: str
 
 
+class Vote(NamedTuple):
+    """The attestation of `validator` in `slot`, for the block `root`."""
+
+    validator: int
+    slot: int
+    root: bytes
+
+
+class RegistryEntry(NamedTuple):
+    """A validator's effective balance in one epoch, or 0 if it is inactive. A slashed one has no vote."""
+
+    active_balance: int
+    voting_balance: int
+
+
 def _read_slot(data: bytes, offset: int) -> int:
     return int.from_bytes(data[offset:][:8], "little")
 
@@ -104,6 +119,23 @@ def _list_differences(path: str, actual: Any, expected: Any) -> Iterator[tuple[s
                 yield from _list_differences(f"{path}[{index}]", item, expected_item)
             elif item != expected_item:
                 yield f"{path}[{index}]", str(int(item)), str(int(expected_item))
+
+
+def list_registries(states: Iterable[State]) -> list[list[RegistryEntry]]:
+    """Return the distinct validator registries of `states`, in their epochs and in the next ones."""
+    distinct = {(state.validators.hash_tree_root(), state.slot // SLOTS_PER_EPOCH): state for state in states}
+    registries = []
+    for (_, state_epoch), state in distinct.items():
+        rows = [
+            (int(item.effective_balance), item.slashed, range(item.activation_epoch, item.exit_epoch))
+            for item in state.validators
+        ]
+        for epoch in int(state_epoch), int(state_epoch) + 1:
+            active_rows = ((balance * (epoch in epochs), is_slashed) for balance, is_slashed, epochs in rows)
+            registries.append(
+                [RegistryEntry(balance, 0 if is_slashed else balance) for balance, is_slashed in active_rows]
+            )
+    return registries
 
 
 def describe_difference(actual: State, expected: State, ignored_fields: tuple[str, ...] = ()) -> str:
@@ -179,6 +211,15 @@ class ReferenceChain:
         state = state.copy()
         self._select_fork(state.slot).process_justification_and_finalization(state)
         return read_checkpoints(state)
+
+    def list_votes(self, verdict: Verdict) -> list[Vote]:
+        """Return the votes in the valid block of `verdict`."""
+        spec, votes = self._select_fork(verdict.block.slot), list[Vote]()
+        for attestation in verdict.block.body.attestations:
+            slot, root = int(attestation.data.slot), bytes(attestation.data.beacon_block_root)
+            indexes = spec.get_attesting_indices(verdict.state, attestation)
+            votes += (Vote(int(index), slot, root) for index in indexes)
+        return votes
 
     def execute_with_expected_withdrawals(self, parent_state: State, block: Any) -> State | None:
         """Return the state after `block` with the expected withdrawals, which any wrong balance changes."""
