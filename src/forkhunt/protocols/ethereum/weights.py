@@ -1,7 +1,7 @@
 """Checks the weights in a node's fork choice against every set of votes that it can have counted."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Final
 
 from forkhunt.protocols.ethereum.slots import SLOTS_PER_EPOCH
@@ -9,6 +9,8 @@ from forkhunt.protocols.ethereum.store import Block, Store
 from forkhunt.protocols.ethereum.votes import Bounds, VoteHistory
 
 _GWEI_PER_ETHER: Final = 10**9
+# Clients round the proposer boost differently.
+_TOLERANCE_GWEI: Final = _GWEI_PER_ETHER
 
 
 class WeightChecker:
@@ -47,38 +49,37 @@ class WeightChecker:
             groups[roots] = groups[roots].add_bounds(Bounds(balance.lowest * is_counted, balance.highest))
         return groups
 
-    def _group_proposer_boost(self, store: Store) -> tuple[Collection[bytes], Bounds]:
-        """Return the blocks of which one can have the boost, and its size."""
-        slots = {root: self._blocks[root].slot for root in store.weights}
-        # The weights change only when the node computes its head, which in an empty slot can be late.
-        roots = [root for root, slot in slots.items() if slot == store.slot]
-        # The sidecar reads a store before the deadline of a block. On a fork, clients differ in the boost.
-        leaves = store.weights.keys() - {self._blocks[root].parent_root for root in store.weights}
-        is_required = bool(roots) and len(leaves) == 1
-        roots = roots or [root for root, slot in slots.items() if slot == store.slot - 1]
-        boost = self._history.proposer_boost
-        return roots, Bounds(boost.lowest * is_required, boost.highest)
-
-    def check_weights(self, store: Store) -> str:
-        """Return the problem of the latest block in `store` with an impossible weight, or ""."""
+    def _bound_votes(self, store: Store) -> dict[bytes, Bounds]:
+        """Return the weight of each block in `store`, without a proposer boost."""
         limits = dict.fromkeys(store.weights, Bounds(0, 0))
-        for roots, balance in (*self._group_balances(store.slot).items(), self._group_proposer_boost(store)):
+        for roots, balance in self._group_balances(store.slot).items():
             # A vote for a block that the node lacks or has pruned can count for nothing.
             supported = [self._list_ancestors(root) if root in limits else set() for root in roots or ()]
             certain = set.intersection(*supported) if supported else set()
             for root in limits.keys() if roots is None else limits.keys() & set().union(*supported):
-                limits[root] = limits[root].add_bounds(
-                    Bounds(balance.lowest * (root in certain), balance.highest)
-                )
-        # Lodestar gives its weights in Ether, and rounds the boost.
-        unit = 1 if max(store.weights.values()) >= _GWEI_PER_ETHER else _GWEI_PER_ETHER
+                lowest = balance.lowest * (root in certain)
+                limits[root] = limits[root].add_bounds(Bounds(lowest, balance.highest))
+        return limits
+
+    def _list_problems(self, store: Store, limits: Mapping[bytes, Bounds], boosted_root: bytes) -> list[str]:
+        """Describe each block with an impossible weight, the latest first."""
+        boosted_roots, problems = self._list_ancestors(boosted_root), []
         for root in sorted(limits, key=lambda root: -self._blocks[root].slot):
-            weight, (lowest, highest) = store.weights[root] * unit, limits[root]
-            if not lowest - _GWEI_PER_ETHER <= weight <= highest + _GWEI_PER_ETHER:
+            boost = self._history.proposer_boost if root in boosted_roots else Bounds(0, 0)
+            weight, (lowest, highest) = store.weights[root], limits[root].add_bounds(boost)
+            if not lowest - _TOLERANCE_GWEI <= weight <= highest + _TOLERANCE_GWEI:
                 bound, limit = ("at least", lowest) if weight < lowest else ("at most", highest)
-                return (
+                problems.append(
                     f"its block 0x{root.hex()} of slot {self._blocks[root].slot} has a weight of "
-                    f"{weight // _GWEI_PER_ETHER} ETH, and the votes and the proposer boost give {bound} "
-                    f"{limit // _GWEI_PER_ETHER}"
+                    f"{weight // _GWEI_PER_ETHER} ETH, and the votes{' and the proposer boost' * any(boost)} "
+                    f"give {bound} {limit // _GWEI_PER_ETHER}"
                 )
-        return ""
+        return problems
+
+    def check_weights(self, store: Store) -> str:
+        """Return the problem of the latest block in `store` with an impossible weight, or ""."""
+        limits = self._bound_votes(store)
+        # A block that arrives early gets no boost. In an empty slot, a node can remove the last boost late.
+        recent_roots = [root for root in store.weights if self._blocks[root].slot >= store.slot - 1]
+        problems = min((self._list_problems(store, limits, root) for root in (b"", *recent_roots)), key=len)
+        return problems[0] if problems else ""
