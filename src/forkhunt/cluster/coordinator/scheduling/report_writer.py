@@ -85,7 +85,10 @@ def _has_enough_reports(builds: BuildState, similar: list[ReportAdded]) -> bool:
         return len(similar) >= tuning.MAX_UNMINIMIZED_REPORTS
     if builds.hits or builds.get_tasks(AnalyzeTask):
         return bool(similar)  # No waiver helps these builds.
-    pending = builds.get_tasks(MinimizeTask)
+    # Of native builds, only a failure can get a testable cause, so no minimization changes the count.
+    is_native = all(build.runtime == "native" for build in builds.build_set.builds.values())
+    is_untestable = is_native and all(item.kind != "client_failure" for item in similar)
+    pending = () if is_untestable else builds.get_tasks(MinimizeTask)
     forms = [
         builds.report_forms.get(item.id) for item in similar if get_minimize_task_id(item) not in pending
     ]
