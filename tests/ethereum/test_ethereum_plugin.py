@@ -117,3 +117,13 @@ def test_the_crashed_nodes_never_have_a_quorum_together():
     crashes = Crash(nodes=(2,)), Crash(nodes=(0, 1, 3)), Crash(nodes=(3,)), Crash(nodes=(2,), down_ms=7)
     scenario = PROTOCOL.adapt_scenario(Random(0), create_scenario(PROTOCOL, ["prysm"] * 4, rules=crashes))
     assert [rule.nodes for rule in scenario.rules] == [(2,), (0,), (2,)]
+
+
+def test_many_scenarios_restart_a_node_that_has_finalized_an_epoch():
+    scenarios = list(generate_scenarios(100))[::2]
+    finality_ms = slots.GENESIS_MS + 4 * slots.EPOCH_DURATION_MS + slots.SLOT_MS
+    restart_count = sum(
+        any(isinstance(rule, Crash) and rule.at.time_ms > finality_ms for rule in scenario.rules)
+        for scenario in scenarios
+    )
+    assert restart_count >= len(scenarios) // 4

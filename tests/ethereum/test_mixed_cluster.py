@@ -13,11 +13,12 @@ from forkhunt.simulator.simulator import create_simulator
 from forkhunt.simulator.step_log import KernelStepLog
 
 DIRECTORY = Path(__file__).parent
+BUGS_DIRECTORY = DIRECTORY.parents[1] / "benchmarks/ethereum_bugs"
 
 
 @pytest.mark.slow
 def test_the_clients_agree_until_a_partition_shows_a_planted_justification_bug(build_clients):
-    patch = f"lodestar={DIRECTORY / 'low-justification-threshold.patch'}"
+    patch = f"lodestar={BUGS_DIRECTORY / 'low-justification-threshold/lodestar.patch'}"
     directory = build_clients(protocol="ethereum", runtime="native", patches=[patch])
     simulator = create_simulator(load_protocol("ethereum"), load_campaign(directory / "campaign.toml")[1])
     scenario = load_scenario(DIRECTORY / "split.toml")

@@ -66,3 +66,8 @@ def test_a_vote_that_no_block_has_can_be_for_any_block():
 
 def test_a_node_need_not_count_the_votes_in_blocks_that_it_has_synced():
     assert check_weights((0, 0, 0, 0), imported_roots=()) == ""
+
+
+@pytest.mark.xfail(strict=True, reason="no API tells whether a block was timely; see docs/known-issues.md")
+def test_a_timely_block_without_a_proposer_boost_is_described():
+    assert check_weights((64, 64, 0, 0))

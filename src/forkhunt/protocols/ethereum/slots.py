@@ -27,6 +27,8 @@ SLOT_MS: Final = 100
 SLOTS_PER_EPOCH: Final = 8
 EPOCH_DURATION_MS: Final = SLOTS_PER_EPOCH * SLOT_MS
 GENESIS_MS: Final = 2 * SLOT_MS
+# Without faults, an epoch is final at the start of the one after the next, and the first one at this epoch.
+_FIRST_FINALITY_EPOCH: Final = 4
 # The proposal, the attestations and their aggregation are due this long after the start of a slot.
 _DUTY_OFFSETS_MS: Final = (0, SLOT_MS // 3, 2 * SLOT_MS // 3)
 # Just before a duty, and after it but before its message has spread.
@@ -49,10 +51,14 @@ def _draw_duty(random: Random, epoch: int) -> Match:
     return Match(time_ms=GENESIS_MS + epoch * EPOCH_DURATION_MS + slot * SLOT_MS + offset_ms)
 
 
+def _create_crash(random: Random, at: Match, nodes: Nodes, down_ms: int) -> Crash:
+    return Crash(at=at, nodes=nodes, down_ms=down_ms, disk=random.choice((*POWER_LOSSES, "cache")))
+
+
 def _create_outage(random: Random, at: Match, nodes: Nodes) -> Rule:
     duration_ms = random.choice(_DURATIONS_MS)
     if (kind := random.randrange(4)) == 0:
-        return Crash(at=at, nodes=nodes, down_ms=duration_ms, disk=random.choice((*POWER_LOSSES, "cache")))
+        return _create_crash(random, at, nodes, duration_ms)
     if kind == 1:
         return Pause(at=at, nodes=nodes, duration_ms=duration_ms)
     # With "outbound", the nodes withhold their blocks and attestations.
@@ -64,6 +70,10 @@ def _create_outage(random: Random, at: Match, nodes: Nodes) -> Rule:
 def generate_slot_fault(random: Random, scenario: Scenario) -> Rule:
     """Return an outage of one node at its proposal or operation, or of several at a duty or at the fork."""
     nodes = range(len(scenario.clients))
+    if scenario.heights + 1 >= _FIRST_FINALITY_EPOCH and random.randrange(4) == 0:
+        # Any earlier restart is from the genesis.
+        at = _draw_duty(random, random.randint(_FIRST_FINALITY_EPOCH, scenario.heights + 1))
+        return _create_crash(random, at, (random.choice(nodes),), random.choice(_DURATIONS_MS[:-1]))
     submitters = [rule.node for rule in scenario.rules if isinstance(rule, Submit)]
     if submitters and random.randrange(4) == 0:
         # The node loses the operation from its pool, or includes it on its own branch.
@@ -79,7 +89,7 @@ def generate_slot_fault(random: Random, scenario: Scenario) -> Rule:
     group = [node for node in nodes if scenario.clients[node] == client]
     if len(group) == len(nodes) or random.randrange(2):
         group = shuffle_nodes(random, nodes)[: random.randint(1, max(1, len(nodes) // 2))]
-    epoch = random.randint(0, scenario.heights)
+    epoch = random.randint(0, scenario.heights + 1)
     if scenario.genesis and scenario.genesis.electra_epoch and random.randrange(2):
         epoch = scenario.genesis.electra_epoch - random.randrange(2)
     return _create_outage(random, _draw_duty(random, epoch), sort_nodes(group))
@@ -91,14 +101,14 @@ def waits_for_height(rule: Rule) -> bool:
 
 
 def move_rules_to_slots(random: Random, scenario: Scenario) -> Scenario:
-    """Return `scenario` with a time in epoch H - 1 or H for each rule that waits for a height H.
+    """Return `scenario` with a time in epoch H - 1, H or H + 1 for each rule that waits for a height H.
 
     Its clocks and its latency stay within the protocol's assumptions, and its faults last a few epochs.
     """
     rules, skew_count = [], sum(isinstance(rule, Skew) for rule in scenario.rules)
     for rule in scenario.rules:
         if waits_for_height(rule):
-            epoch = max(0, min(rule.at.height or 0, scenario.heights) - random.randrange(2))
+            epoch = max(0, min(rule.at.height or 0, scenario.heights) + random.randint(-1, 1))
             time_ms, output_type = _draw_duty(random, epoch).time_ms, rule.at.type
             output_type = None if output_type == "finalize" else output_type
             at = structs.replace(rule.at, height=None, round=None, type=output_type, time_ms=time_ms)
