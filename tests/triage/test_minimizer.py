@@ -338,6 +338,15 @@ def test_rounded_stakes_keep_a_quorum_that_has_nothing_to_spare() -> None:
     assert stakes == (5, 2, 2, 1)
 
 
+def test_costly_runs_try_only_equal_stakes() -> None:
+    scenario = create_scenario(4, stakes=(500_000_000, 166_666_667, 200_000_000, 133_333_333))
+
+    [variant] = simplify_header(NEROVA, scenario, has_costly_runs=True)
+
+    assert len(set(variant.stakes)) == 1
+    assert not list(simplify_header(NEROVA, variant, has_costly_runs=True))
+
+
 def test_forged_round_beyond_the_scenario_format_pins_no_leader(clean_simulator: Simulator) -> None:
     protocol = clean_simulator.protocol
     fields = [(name, np.int64) for name in ("type", "kind", "node", "height", "round_number")]

@@ -63,14 +63,23 @@ def _list_stakes(protocol: Protocol, stakes: tuple[int, ...]) -> Iterator[tuple[
         yield tuple(stake and max(1, stake * limit // sum(stakes)) for stake in stakes)
 
 
-def simplify_header(protocol: Protocol, scenario: Scenario) -> Iterator[Scenario]:
-    """Yield variants with a default network, no twins, no Byzantine nodes or plainer stakes."""
+def simplify_header(
+    protocol: Protocol, scenario: Scenario, *, has_costly_runs: bool = False
+) -> Iterator[Scenario]:
+    """Yield variants with a default network, no twins, no Byzantine nodes or plainer stakes.
+
+    With `has_costly_runs`, the only plainer stakes are equal ones. The others would take most of the runs.
+    """
     if scenario.network != Network():
         yield structs.replace(scenario, network=Network())
     if scenario.twins:
         yield from filter(None, [remove_twins(protocol, scenario)])
     if scenario.byzantine and not scenario.twins:
         yield structs.replace(scenario, byzantine=())
+    if has_costly_runs:
+        if len(set(scenario.stakes)) > 1:
+            yield structs.replace(scenario, stakes=(PLAIN_STAKE,) * len(scenario.stakes))
+        return
     weights = tuple(protocol.get_initial_weights(scenario))
     if weights != scenario.stakes:
         # Stake without voting power needs genesis options, which can go once the stake has.
