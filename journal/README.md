@@ -61,6 +61,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Blame follows evidence, and a majority names nobody](decisions/blame-by-evidence.md) |
 | 2027-01-10 | [Causes and locations of a daemon's hits](decisions/daemon-causes.md) |
 | 2027-01-10 | [Checking acknowledged writes](decisions/lost-writes.md) |
+| 2027-01-10 | [Checking the weights of an Ethereum fork choice](decisions/ethereum-weights.md) |
 | 2027-01-10 | [Costs, budgets and memory of Ethereum runs](decisions/ethereum-costs.md) |
 | 2027-01-10 | [Coverage as feedback for daemons](decisions/daemon-feedback.md) |
 | 2027-01-10 | [Coverage of native builds, by breakpoints](decisions/breakpoints.md) |

@@ -1,4 +1,4 @@
-"""The bounds of a fork choice's weights, on a small tree. A root is one letter, and a validator has 32 ETH."""
+"""The bounds of the weights in a fork choice. A root is one letter, and a validator has 32 ETH."""
 
 import pytest
 
