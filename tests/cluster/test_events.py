@@ -16,6 +16,7 @@ from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.http.notifications.announcer import Announcer
 from forkhunt.cluster.coordinator.http.notifications.notifier import Notifier
 from forkhunt.cluster.event_api import Event
 from forkhunt.cluster.streams import Entry
@@ -253,3 +254,12 @@ def test_command_prints_pages_and_follows_through_an_outage(cluster, worker, fol
             assert any((event["campaign"], event["status"]) == (later, "blocked") for event in events)
         finally:
             process.kill()
+
+
+def test_error_of_the_announcer_leaves_the_gate_available(cluster, worker, follower, monkeypatch, caplog):
+    with monkeypatch.context() as patch:
+        patch.setattr(Announcer, "_find_item_event", lambda *_: 1 / 0)
+        campaign = worker.save_finding("bug")
+        wait_until(lambda: "ZeroDivisionError" in caplog.text)
+        assert cluster.connect_client("coordinator-1").get_verdict(campaign).verdict == "blocked"
+    follower.wait_for_status(cluster.list_finding_ids()[0], "new")

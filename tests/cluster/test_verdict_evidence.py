@@ -55,6 +55,11 @@ def test_changes_since_the_last_clean_release_are_in_every_output(cluster, worke
     for text in (capsys.readouterr().out, *(path.read_text() for path in paths)):
         assert "4 scenarios in 0.025 core-hours" in text
         assert f"3 functions since alpha of {release}; never ran: added, edited" in text
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    executed = BuildCoverage(CodeSet(functions={"v2/a.c": frozenset(["edited"])}), 0, 4)
+    result = ExploreResult(Statistics(), coverage={"alpha": executed})
+    worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
+    assert cluster.admin.get_verdict(campaign).changes["alpha"].unexecuted == unexecuted[:1]
     issue_certificate(cluster.directory / "tls", "beta-team", "reader", "beta")
     reader = cluster.connect_client("coordinator-1", "beta-team")
     assert (

@@ -2,7 +2,7 @@
 
 from functools import lru_cache
 from itertools import chain, islice, pairwise
-from typing import Final
+from typing import Any, Final
 
 from forkhunt.cluster.api import ChangedFunction, CodeChanges, SearchSummary
 from forkhunt.cluster.coordinator.gate.fixes import get_release_order
@@ -39,13 +39,23 @@ def describe_changes(
     state: CoordinatorState, campaign: CampaignState, limit: int | None = None
 ) -> dict[str, CodeChanges]:
     """Return, by client, up to `limit` of the functions that changed since the last release and never ran."""
-    base, changes = _find_base(state, campaign), {}
+    if state.change_cache[0] != len(state.campaigns):
+        state.change_cache = len(state.campaigns), {}
+    cache: dict[object, Any] = state.change_cache[1]
+    if campaign.id not in cache:
+        cache[campaign.id] = _find_base(state, campaign)
+    base, changes = cache[campaign.id], {}
     for client in sorted(campaign.spec.build_set.builds):
         total = campaign.coverage[client].total if client in campaign.coverage else None
         if total and total.unavailable_reason and not total.executed:
             changes[client] = CodeChanges(unavailable_reason=f"no coverage; {total.unavailable_reason}")
         elif base:
-            changes[client] = _compare_build(state, campaign, base, client, limit)
+            # Both only grow. A daemon can have 20,000 changed functions, too many to visit in each query.
+            counts = total and total.executed.count_functions(), len(state.function_hashes)
+            key = campaign.id, client, limit
+            if key not in cache or cache[key][0] != counts:
+                cache[key] = counts, _compare_build(state, campaign, base, client, limit)
+            changes[client] = cache[key][1]
     return changes
 
 
@@ -54,25 +64,18 @@ def _find_base(state: CoordinatorState, campaign: CampaignState) -> CampaignStat
 
     A blocked candidate was never shipped. A shipped release can be blocked by now.
     """
-    campaign_count, bases = state.base_cache
-    if campaign_count != len(state.campaigns):
-        state.base_cache = len(state.campaigns), (bases := {})
-    if campaign.id not in bases:
-        activity, builds = state.get_activity(), state.builds[campaign.build_set]
-        end, protocol = get_release_order(state, builds.digest_key), builds.build_set.protocol
-        earlier = [
-            item
-            for item in state.campaigns.values()
-            if item.get_start_order() <= campaign.get_start_order()
-            and item.spec.build_set.protocol == protocol
-        ]
-        bases[campaign.id] = None
-        clean_keys = set().union(*(item.clean_keys for item in earlier)) & activity.by_digest_key.keys()
-        for keys in clean_keys, {state.builds[item.build_set].digest_key for item in earlier}:
-            if orders := [order for key in keys if (order := get_release_order(state, key)) < end]:
-                bases[campaign.id] = state.campaigns[max(orders)[-1]]
-                break
-    return bases[campaign.id]
+    builds = state.builds[campaign.build_set]
+    end, protocol = get_release_order(state, builds.digest_key), builds.build_set.protocol
+    earlier = [
+        item
+        for item in state.campaigns.values()
+        if item.get_start_order() <= campaign.get_start_order() and item.spec.build_set.protocol == protocol
+    ]
+    all_keys = {state.builds[item.build_set].digest_key for item in earlier}
+    for keys in all_keys & set().union(*(item.clean_keys for item in earlier)), all_keys:
+        if orders := [order for key in keys if (order := get_release_order(state, key)) < end]:
+            return state.campaigns[max(orders)[-1]]
+    return None
 
 
 def _compare_build(
@@ -105,9 +108,11 @@ def _compare_build(
 @lru_cache(maxsize=_CACHED_COMPARISON_COUNT)
 def list_changed_functions(old_table: bytes, new_table: bytes) -> CodeSet:
     """Return the functions that are new or differ. Paths are ignored, because they can have a version."""
-    old = {item for hashes in decode_function_hashes(old_table).values() for item in hashes.items()}
+    old, new = map(decode_function_hashes, (old_table, new_table))
+    old_items = {item for file, hashes in old.items() if new.get(file) != hashes for item in hashes.items()}
     changes = {
-        file: frozenset(name for name, _ in hashes.items() - old)
-        for file, hashes in decode_function_hashes(new_table).items()
+        file: frozenset(name for name, _ in hashes.items() - old_items)
+        for file, hashes in new.items()
+        if old.get(file) != hashes
     }
     return CodeSet(functions={file: names for file, names in changes.items() if names})

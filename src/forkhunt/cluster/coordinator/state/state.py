@@ -363,8 +363,8 @@ class CoordinatorState(Struct, dict=True):
         return {}
 
     @cached_property
-    def base_cache(self) -> tuple[int, dict[str, CampaignState | None]]:
-        """The number of campaigns, and the last release before each at that number (gate/evidence.py)."""
+    def change_cache(self) -> tuple[int, dict[object, Any]]:
+        """The number of campaigns, and what gate/evidence.py has derived at that number."""
         return 0, {}
 
     @cached_property

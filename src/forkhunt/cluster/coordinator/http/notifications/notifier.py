@@ -7,7 +7,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -94,8 +93,13 @@ class Notifier:
         async with asyncio.TaskGroup() as group:
             while True:
                 await self._read_file(webhook_path)
-                with suppress(*REQUEST_ERRORS):
+                try:
                     await self._run_pass(index, group)
+                except REQUEST_ERRORS:
+                    pass  # The next pass finds the same differences.
+                except Exception:
+                    # It would end each coordinator that takes over too, and with them the gate.
+                    _logger.exception("the events cannot be announced")
                 await asyncio.sleep(PASS_INTERVAL_S)
 
     async def _run_pass(self, index: int, group: asyncio.TaskGroup) -> None:
