@@ -38,6 +38,12 @@ announce the verdict again, under a new id.
 
 An earlier release refuses every request once it meets an unknown record. So nothing is announced while any coordinator answers the probe with 404.
 
+## Cost
+
+With 27 releases, 16 of them active, and 300 findings without a fix, a pass takes 34 to 54 ms of CPU, in steps between which requests are served. It takes 48 to 53 ms
+with 182,500 finished checks in the state. No pass runs while the log is unchanged, and passes take at most 5% of one coordinator's time. That is the second one,
+because the first schedules and the last answers queries.
+
 ## Not done
 
 The alerts were not run in Prometheus. A test evaluates the condition of `ForkhuntNewFinding` on the exported metric.

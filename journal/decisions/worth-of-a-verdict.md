@@ -26,6 +26,15 @@ both runtimes. The table is a record that no prune frees: 2.6 to 8.9 KB for the 
 | Compare with the previous campaign | After a blocked candidate, that shows only the fix, and hides the release's other changes. |
 | Ignore field offsets and local variables | It is less noisy, but misses the use of a wrong field or swapped operands. A function that is listed in vain costs less than one that is missed. |
 
+The start of a campaign stores the release to compare with. Deriving it in each query visited all campaigns, which the test of costs on a long history caught.
+
+| Measured, in CPU time on one busy core | Result |
+|---|---|
+| Hashing an etcd 3.5 of 14,779 functions, once for each machine | 4.2 to 4.7 s besides the 7 to 9 s for its blocks. The table has 157 KB. |
+| etcd 3.5.4 with the fix of issue 14370, which edits `raftNode.start` | 4 changed functions: that one, and three that are inlined into it |
+| etcd 3.5.4 to 3.5.5, with its dependencies | 1,309 changed functions, compared in 24 ms |
+| A verdict with 3 builds of 20,000 functions, all changed | 204 ms once for each coordinator, and then 0.1 ms. Without a cache of the result, each query took 12 ms. |
+
 The price is noise. Ten seeded bugs of the WebAssembly clients, each of which edits a few functions, changed 1, 3, 3, 5, 6, 8, 20, 37, 48 and 123 of about 200 functions.
 I read the patches of 37 and 48: one changes what is inlined, and the other adds a field to a central structure. Only those that never ran are listed, which is about 1% of these clients' functions.
 Whether the edited function is always among the changed ones was checked only for one bug, in both runtimes.

@@ -119,6 +119,8 @@ class CampaignStarted(BaseRecord):
     # The digest keys that were `clean`, and the `count_evidence` of its builds (gate/later_campaigns.py).
     clean_keys: tuple[str, ...] = ()
     initial_evidence_count: int = 0
+    # The campaign of the release with which its code is compared (gate/evidence.py).
+    base: str = ""
 
 
 class CampaignLabeled(BaseRecord):

@@ -1,10 +1,11 @@
 """What a verdict is worth: how much was searched, and what never ran. It changes no verdict."""
 
+from collections.abc import Iterable
 from functools import lru_cache
 from itertools import chain, islice, pairwise
-from typing import Any, Final
+from typing import Final
 
-from forkhunt.cluster.api import ChangedFunction, CodeChanges, SearchSummary
+from forkhunt.cluster.api import BuildSet, ChangedFunction, CodeChanges, SearchSummary
 from forkhunt.cluster.coordinator.gate.fixes import get_release_order
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState
 from forkhunt.model.coverage import CodeSet, decode_function_hashes
@@ -40,11 +41,8 @@ def describe_changes(
 ) -> dict[str, CodeChanges]:
     """Return, by client, up to `limit` of the functions that changed since the last release and never ran."""
     if state.change_cache[0] != len(state.campaigns):
-        state.change_cache = len(state.campaigns), {}
-    cache: dict[object, Any] = state.change_cache[1]
-    if campaign.id not in cache:
-        cache[campaign.id] = _find_base(state, campaign)
-    base, changes = cache[campaign.id], {}
+        state.change_cache = len(state.campaigns), {}  # Drops those of builds that have retired.
+    base, cache, changes = state.campaigns.get(campaign.base), state.change_cache[1], {}
     for client in sorted(campaign.spec.build_set.builds):
         total = campaign.coverage[client].total if client in campaign.coverage else None
         if total and total.unavailable_reason and not total.executed:
@@ -59,23 +57,25 @@ def describe_changes(
     return changes
 
 
-def _find_base(state: CoordinatorState, campaign: CampaignState) -> CampaignState | None:
-    """Return a campaign of the last release that was `clean` when a later one started, or else of the last.
+def find_base(state: CoordinatorState, build_set: BuildSet, clean_keys: Iterable[str]) -> str:
+    """Return a campaign of the last release before `build_set`, whose campaign starts now, or "".
 
-    A blocked candidate was never shipped. A shipped release can be blocked by now.
+    That is the last one that was `clean` when an active one started, if any. A blocked candidate was never
+    shipped, but a shipped release can be blocked by now.
     """
-    builds = state.builds[campaign.build_set]
-    end, protocol = get_release_order(state, builds.digest_key), builds.build_set.protocol
-    earlier = [
-        item
-        for item in state.campaigns.values()
-        if item.get_start_order() <= campaign.get_start_order() and item.spec.build_set.protocol == protocol
-    ]
-    all_keys = {state.builds[item.build_set].digest_key for item in earlier}
-    for keys in all_keys & set().union(*(item.clean_keys for item in earlier)), all_keys:
-        if orders := [order for key in keys if (order := get_release_order(state, key)) < end]:
-            return state.campaigns[max(orders)[-1]]
-    return None
+    activity, index = state.get_activity(), state.campaign_index
+    campaigns = [item for item in index.list_latest() if item.spec.build_set.protocol == build_set.protocol]
+    campaigns += map(index.get_last_campaign, activity.by_protocol[build_set.protocol].active)
+    own_key = build_set.get_digest_key()
+    end = get_release_order(state, own_key) if activity.by_digest_key.get(own_key) else None
+    for keys in (
+        set(clean_keys).union(*(item.clean_keys for item in campaigns)),
+        {state.builds[item.build_set].digest_key for item in campaigns},
+    ):
+        orders = (get_release_order(state, key) for key in keys if activity.by_digest_key.get(key))
+        if earlier := [order for order in orders if end is None or order < end]:
+            return max(earlier)[-1]
+    return ""
 
 
 def _compare_build(

@@ -15,7 +15,7 @@ from aiohttp import web
 from forkhunt.cluster import api, records
 from forkhunt.cluster.config import CHECK_READERS, CHECKERS, READERS, WORKERS, Cluster, Role
 from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
-from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.gate import evidence, gate
 from forkhunt.cluster.coordinator.gate.later_campaigns import count_evidence, find_later_campaigns
 from forkhunt.cluster.coordinator.http import access, decisions, pruning, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
@@ -329,6 +329,7 @@ class Coordinator:
             releases = await asyncio.to_thread(
                 validation.read_releases, dict(zip(builds, paths, strict=True))
             )
+            clean_keys = gate.list_clean_keys(self.state, spec.build_set.protocol)
             known = self.state.builds.get(build_set := spec.build_set.get_id())
             self.log.append_record(
                 records.CampaignStarted(
@@ -341,7 +342,8 @@ class Coordinator:
                     sequence_number,
                     releases=releases,
                     tasks=create_release_tasks(self.state, spec.build_set),
-                    clean_keys=gate.list_clean_keys(self.state, spec.build_set.protocol),
+                    clean_keys=clean_keys,
+                    base=evidence.find_base(self.state, spec.build_set, clean_keys),
                     initial_evidence_count=count_evidence(self.state, known) if known else 0,
                 )
             )

@@ -218,6 +218,7 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
     )
     campaign.releases.update(record.releases)
     campaign.clean_keys.update(record.clean_keys)
+    campaign.base = max(campaign.base, record.base)
     campaign.initial_evidence_count = max(campaign.initial_evidence_count, record.initial_evidence_count)
     campaign.request_ids.update(filter(None, [record.request_id]))
     state.campaign_index.update_campaign(campaign)

@@ -132,6 +132,7 @@ class CampaignState(Struct):
     # As in `CampaignStarted`.
     clean_keys: set[str] = set()
     initial_evidence_count: int = 0
+    base: str = ""
     # Of the `CampaignLabeled` that gave `spec.labels`.
     label_sequence_number: int = 0
 
