@@ -22,6 +22,7 @@ from forkhunt.triage.minimize.minimizer import Minimizer
 
 FUNCTIONS = {"c": "add_amount", "go": "main.addAmount"}
 LOCKS = 'environment.LOCKS = "1"\n'
+VOTES = r"log.votes = ['vote round=(?P<round>\d+) for=(?P<value>\d+)']"
 TWO_CPUS = DaemonGenesis(cpu_count=2)
 
 
@@ -181,6 +182,28 @@ def test_submission_of_a_wrong_function_adds_no_scenario(tmp_path, monkeypatch):
     with pytest.raises(InputError, match=r"scenario.toml: rules\[0\].function: .* 'add_amout'"):
         campaigns.submit_files(client, "campaign", [path])
     client.submit_scenarios.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    ("settings", "duration_ms", "expected"),
+    [("", 200, []), ('environment.FORGETS = "1"', 30, ["equivocation"])],
+)
+def test_vote_binds_only_after_the_threads_of_its_node_have_resumed(
+    tmp_path, settings, duration_ms, expected
+):
+    cluster = HookedCluster(tmp_path, "voter", "c", f"{VOTES}\n{settings}")
+    suspension = Suspend(at=Match(time_ms=1), nodes=(0,), function="store_vote", duration_ms=duration_ms)
+    result = cluster.run(suspension, Crash(at=Match(time_ms=150), nodes=(0,), down_ms=1), heights=30)
+    assert list_events(result, "thread.suspend")
+    assert len({event.detail for event in list_events(result, "vote0") if event.node == 0}) == 2
+    assert [violation.rule for violation in result.violations] == expected
+
+
+def test_vote_during_a_graceful_stop_does_not_bind(tmp_path):
+    cluster = HookedCluster(tmp_path, "voter", "c", VOTES)
+    result = cluster.run(Crash(at=Match(time_ms=20), nodes=(0,), down_ms=1, grace_ms=130), heights=30)
+    assert len({event.detail for event in list_events(result, "vote0") if event.node == 0}) == 2
+    assert result.violations == ()
 
 
 def search_divergence(stage, unit, run_count):

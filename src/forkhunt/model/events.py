@@ -22,6 +22,8 @@ REQUEST_EVENT, NOTE_EVENT, REQUESTS_END_EVENT = range(16, 19)
 CODE_EVENT: Final = 32
 # A joining node has given up, so the run no longer waits for it.
 ABSENCE_EVENT: Final = 24
+# The daemon has got SIGTERM.
+SHUTDOWN_EVENT: Final = 28
 REQUEST_PREFIX, REPLY_PREFIX, ERROR_PREFIX, CHECK_PREFIX = "request.", "reply.", "error.", "check."
 # As a SUBMIT payload, it makes an instance with a QUERY_START_EVENT read all heights again, and then write a
 # QUERY_END_EVENT, whose round is the first height without an answer, or 0 if unknown. A second such payload

@@ -18,6 +18,7 @@ from forkhunt.model.events import (
     JOIN_INPUT,
     LEAVE_INPUT,
     NO_TRIGGER,
+    SHUTDOWN_EVENT,
     STOP_INPUT,
 )
 from forkhunt.model.failures import FATAL_LINE
@@ -97,6 +98,9 @@ class Operator:
             elif self._processes.server is None and not self._is_stopping:
                 self._start_daemon(data[1:])
 
+    def _add_event(self, event: int) -> None:
+        self._outbox.add_events([(event, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0))])
+
     def _log_line(self, text: str) -> None:
         self._console.append_log(f"forkhunt: operator: {text}\n".encode())
 
@@ -130,6 +134,7 @@ class Operator:
         self._is_stopping = True
         if self._processes.server is not None:
             self._log_line("sends SIGTERM")
+            self._add_event(SHUTDOWN_EVENT)
             self._processes.server.send_signal(signal.SIGTERM)
 
     def _is_refusal(self, error: ClientError) -> bool:
@@ -158,5 +163,5 @@ class Operator:
             else:
                 self._log_line(f"gives up after {self._refusal_count} attempts to join")
                 self._scheduler.deadlines.pop(self._ask_next_peer, None)
-                self._outbox.add_events([(ABSENCE_EVENT, EVENT_HEADER.pack(NO_TRIGGER, CURRENT_HEIGHT, 0))])
+                self._add_event(ABSENCE_EVENT)
         return True

@@ -126,7 +126,8 @@ def check_logged_votes(
 
     A vote is a sent message of the header layout's `vote_types`, which `type_codes` names. `format_value`
     gets such a message. A node that logs no vote of a type counts as a signer of all of them.
-    A vote can be logged before it is durable, so a crash voids those of the last two steps.
+    A vote can be logged before it is durable, so a crash voids those of the last two steps. The steps in
+    which a thread is suspended, or the daemon shuts down, count as one.
     """
 
     def format_vote(vote: CastVote) -> str:

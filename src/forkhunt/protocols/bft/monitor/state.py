@@ -89,10 +89,16 @@ class View:
 
 
 class NodeState:
-    """`check_step` is the step of the node's last stored check."""
+    """`check_step` is the step of the node's last stored check.
+
+    A crash voids the logged votes from `first_recent_step` on. That step stays while the last one
+    `had_suspension`, and `suspended_count` threads of the node are suspended.
+    """
 
     last_step: int
-    second_last_step: int
+    first_recent_step: int
+    suspended_count: int
+    had_suspension: int
     check_step: int
     restart_step: int
     reported_height: int

@@ -1,9 +1,13 @@
 """Feeds the steps of a run to the rules, in time order."""
 
+from typing import Final
+
 import numba
 import numpy as np
 
 from forkhunt.model import abi
+from forkhunt.model.events import SHUTDOWN_EVENT, EventTrigger
+from forkhunt.model.node_rules import RESUME_EVENT, SUSPEND_EVENT
 from forkhunt.protocols.bft.monitor.late_logs import (
     MAX_LOG_DELAY_MS,
     count_later_votes,
@@ -22,10 +26,13 @@ from forkhunt.protocols.bft.monitor.tallies import (
     receive_votes,
 )
 from forkhunt.runtimes.compilation import compile_entry, compile_function
-from forkhunt.runtimes.pointers import load_uint32
+from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.hashing import hash_memory
 from forkhunt.simulator.memory import STATES_TYPE
 from forkhunt.simulator.state import HEIGHT_CAPACITY, NONE, KernelState, KernelStates, Step, StoredRecord
+
+_SUSPEND_CODE: Final = EventTrigger(event=SUSPEND_EVENT).compute_code()
+_RESUME_CODE: Final = EventTrigger(event=RESUME_EVENT).compute_code()
 
 
 @compile_function
@@ -100,7 +107,7 @@ def _check_outputs(state: KernelState, monitor: MonitorState, step: Step) -> Non
 @compile_function
 def _retract_logged_votes(state: KernelState, monitor: MonitorState, node: int) -> None:
     """Release `node` from the votes that it logged just before its crash, unless a check refers to them."""
-    first_step, last_step = monitor.nodes[node].second_last_step, monitor.nodes[node].last_step
+    first_step, last_step = monitor.nodes[node].first_recent_step, monitor.nodes[node].last_step
     if monitor.vote_size or monitor.nodes[node].check_step >= first_step:
         return
     first_group = monitor.first_groups[state.steps[first_step].first_record]
@@ -108,6 +115,26 @@ def _retract_logged_votes(state: KernelState, monitor: MonitorState, node: int) 
         vote = get_vote(monitor, monitor.group_tallies[group], node)
         if vote.step_index >= first_step:
             vote.is_cast = 0
+
+
+@compile_function
+def _advance_node(state: KernelState, monitor: MonitorState, step: Step) -> None:
+    """Make `step` its node's last. The thread that would store a logged vote can be suspended.
+
+    A shutdown can have ended that thread, and so counts as a suspension without an end.
+    """
+    node_state = monitor.nodes[step.node]
+    if not node_state.had_suspension:
+        node_state.first_recent_step = max(node_state.last_step, 0)
+    node_state.last_step, node_state.had_suspension = monitor.step_index, node_state.suspended_count
+    for index in range(step.first_record, step.first_record if monitor.vote_size else step.record_end):
+        record = state.records[index]
+        if record.kind == abi.EVENT:
+            code, is_shutdown = load_int64(record.address), record.header >> 16 & 0xFFFF == SHUTDOWN_EVENT
+            node_state.suspended_count += int(code == _SUSPEND_CODE or is_shutdown) - int(
+                code == _RESUME_CODE
+            )
+            node_state.had_suspension |= node_state.suspended_count
 
 
 @compile_function
@@ -169,6 +196,7 @@ def _reset_monitor(state: KernelState, monitor: MonitorState) -> None:
     for node in range(monitor.node_count):
         node_state = monitor.nodes[node]
         node_state.last_step = node_state.restart_step = node_state.check_step = NONE
+        node_state.suspended_count = node_state.had_suspension = 0
     _set_agreed_weights(state, monitor)
     _set_text_sizes(state, monitor)
     if not monitor.vote_size:
@@ -219,8 +247,9 @@ def check_steps(states: KernelStates, monitors: MonitorStates, nil_address: int)
                     receive_votes(monitor, node, state.inputs[position])
                 elif node_state.last_step != NONE:
                     node_state.restart_step = step_index
+                    node_state.suspended_count = node_state.had_suspension = 0
                     _retract_logged_votes(state, monitor, node)
             _check_outputs(state, monitor, step)
-            node_state.second_last_step, node_state.last_step = max(node_state.last_step, 0), step_index
+            _advance_node(state, monitor, step)
         first_input = step.input_end
     return monitor.check_count
