@@ -187,6 +187,22 @@ def test_cluster_goes_on_with_the_smaller_quorum_after_a_leave(create_cluster, p
     assert any(crash.time_ms + 2000 < time_ms < crash.time_ms + 6000 for time_ms in commit_times)
 
 
+def test_zookeeper_replaces_a_server(create_cluster):
+    rules = Join(at=select_finalization(1), nodes=(3,)), Leave(at=select_finalization(2), nodes=(0,))
+    cluster = create_cluster("zookeeper")
+    result = cluster.simulator.run(cluster.create_scenario(*rules, heights=16))
+    assert (result.ending, result.divergences, result.failures) == ("finished", (), ())
+    assert list_nodes(result, "reply.join")
+    assert list_nodes(result, "reply.leave")
+    assert result.finalized_heights[3] >= 16
+
+
+def test_false_removes_the_table_from_one_build(create_cluster):
+    override = '\n[builds."2.14.10".daemon]\nmembership = false\n[daemon]\n'
+    builds = create_cluster("nats", ("\n[daemon]\n", override)).campaign.builds
+    assert [build.daemon.membership is None for build in builds.values()] == [True, False]
+
+
 def test_removed_etcd_member_may_restart(create_cluster):
     etcd = create_cluster("etcd")
     restart = Crash(at=Match(time_ms=3500), nodes=(0,), disk="cache")
@@ -320,6 +336,6 @@ def test_trial_finds_a_wrong_request(create_cluster, replacement, message):
         try_membership(create_cluster("hashicorp-raft", replacement).simulator, 3)
 
 
-@pytest.mark.parametrize("protocol", ["hashicorp-raft", "etcd"])
+@pytest.mark.parametrize("protocol", ["hashicorp-raft", "etcd", "nats"])
 def test_bundled_description_passes_the_trial(create_cluster, protocol):
     try_membership(create_cluster(protocol).simulator, 3)

@@ -1,5 +1,6 @@
 """Tries a description's `membership` without faults, so that a mistake is an error before a campaign."""
 
+import re
 from random import Random
 from typing import Final
 
@@ -7,17 +8,17 @@ from msgspec import structs
 
 from forkhunt.fuzzer.header import create_cluster
 from forkhunt.model.documents import FieldError
-from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX
+from forkhunt.model.events import ERROR_PREFIX, REPLY_PREFIX, REQUEST_PREFIX
 from forkhunt.model.member_requests import CHANGE_NAMES, Membership
 from forkhunt.model.scenario import Join, Leave, Match, Network
 from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator.simulator import Simulator
-from forkhunt.simulator.trace import TraceStep
 
 _MIN_NODE_COUNT: Final = 3
 # The run does not wait for a node that leaves, and a daemon can refuse changes for a while after its start.
 _HEIGHTS: Final = 24
 _LIST_ERROR: Final = b"forkhunt: membership."
+_CONFIRMATION: Final = re.compile(rb"forkhunt: operator: node \d+ confirms")
 _SHOWN_SIZE: Final = 400
 
 
@@ -27,16 +28,16 @@ def _try_change(simulator: Simulator, client: str, node_count: int, name: str) -
     scenario = structs.replace(
         scenario, clients=(client,) * node_count, stakes=(1,) * node_count, network=Network(), rules=(rule,)
     )
-    list_errors: list[bytes] = []
-
-    def collect_list_errors(step: TraceStep) -> None:
-        list_errors.extend(line for line in step.log.splitlines() if line.startswith(_LIST_ERROR))
-
-    result = simulator.run(scenario, on_step=collect_list_errors)
+    log: list[bytes] = []
+    result = simulator.run(scenario, on_step=lambda step: log.extend(step.log.splitlines()))
+    list_errors = [line for line in log if line.startswith(_LIST_ERROR)]
+    names = {event.name for event in result.events}
+    # The removal of a leader can take effect without a reply.
+    is_confirmed = REQUEST_PREFIX + name in names and any(map(_CONFIRMATION.match, log))
     # After a failure of the daemon, or without any height, the campaign has more to say than this.
     if result.failures or not result.fired_rules:
         return
-    if not any(event.name == REPLY_PREFIX + name for event in result.events):
+    if REPLY_PREFIX + name not in names and not is_confirmed:
         errors = [event.detail for event in result.events if event.name == ERROR_PREFIX + name]
         lines = [
             line[:_SHOWN_SIZE].decode(errors="replace").removeprefix("forkhunt: ") for line in list_errors

@@ -173,10 +173,15 @@ def _fold_description(value: object, path: KeyPath) -> dict[str, Any]:
 
 
 def _merge_tables(shared: Any, override: Any) -> Any:
-    """Return `override`, with the keys of `shared` that it lacks, in nested tables too."""
+    """Return `override`, with the keys of `shared` that it lacks, in nested tables too.
+
+    `false` removes a table, since TOML has no null.
+    """
     if not isinstance(shared, dict) or not isinstance(override, dict):
         return override
-    return shared | {key: _merge_tables(shared.get(key), value) for key, value in override.items()}
+    merged = shared | {key: _merge_tables(shared.get(key), value) for key, value in override.items()}
+    removed = {key for key, value in override.items() if value is False and isinstance(shared.get(key), dict)}
+    return {key: value for key, value in merged.items() if key not in removed}
 
 
 def _convert_description(shared: dict[str, Any] | None, override: object, path: KeyPath) -> Description:
