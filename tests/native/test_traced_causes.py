@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec import structs
+from program_builds import PROGRAMS
 from two_bug_daemon import (
     create_clock_jump,
     create_cluster,
@@ -15,9 +16,11 @@ from forkhunt.explain.wording import format_evidence
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.finding import Cause
 from forkhunt.model.grouping import can_share_id, compare_causes
-from forkhunt.model.scenario import Crash, Match, Pause
+from forkhunt.model.scenario import Crash, Match, Pause, Suspend
 from forkhunt.model.work import ExploreRequest
-from forkhunt.simulator.result import Hit
+from forkhunt.observers.code_traces import TracingSimulator
+from forkhunt.simulator.result import ClientFailure, Hit
+from forkhunt.triage.causes.named_locations import list_named_locations
 from forkhunt.triage.causes.spectra import CLOSE_DISTANCE
 from forkhunt.triage.detection.sink import collect_reports
 from forkhunt.triage.duplicates import DuplicateFinder
@@ -84,6 +87,19 @@ def test_report_has_locations(simulator):
     report = LocalEngine(simulator).minimize_report(observed.report)
     assert report.kind == "self_contradiction"
     assert "resume_check" in [item.function for item in report.cause.locations[:2]]
+
+
+def test_failure_and_suspension_name_their_locations(simulator):
+    suspension = Suspend(at=Match(time_ms=400), nodes=(0,), function="check_files", duration_ms=5)
+    tracer = TracingSimulator(simulator, ["a", "b"])
+    result = tracer.run(scenario := create_cluster(simulator, create_restart(0), suspension))
+    lines = (PROGRAMS / "two_bugs.c").read_text().splitlines()
+    number = 1 + next(index for index, line in enumerate(lines) if "the clock has jumped" in line)
+    message = f"exited\nlog: two_bugs.c:{len(lines) - 2}\nlog: panic: at libc.c:1, from two_bugs.c:{number}"
+    failed = result._replace(failures=(ClientFailure(0, "a", 900, message),))
+    locations = list_named_locations(tracer, scenario, failed)
+    assert [location.function for location in locations] == ["check_files", "follow_clock"]
+    assert locations[1].line == number
 
 
 def test_traced_locations_change_no_comparison_with_an_untraced_cause(simulator):

@@ -49,7 +49,7 @@ def _count_inner_frames(message: str) -> int:
     return min(len(frames), _DEFAULT_FRAME_COUNT)
 
 
-def _list_fatal_lines(message: str) -> list[str]:
+def list_fatal_lines(message: str) -> list[str]:
     """Return the log from the line that reports the failure. Earlier lines say nothing of its cause."""
     first_line, *details = message.split("\n")
     lines = [line.removeprefix(_LOG_PREFIX) for line in details if line.startswith(_LOG_PREFIX)]
@@ -65,12 +65,12 @@ def list_failure_frames(message: str) -> tuple[str, ...]:
         inlined_count = sum(bool(item) and item == directories[-1] for item in directories[:-1])
         caller_count = max(0, _CLIENT_FRAME_COUNT - 1 - inlined_count) if directories else 0
         return tuple(frames[: len(directories) + caller_count])
-    return tuple(_SOURCE_POSITION.findall("\n".join(_list_fatal_lines(message)))[:_CLIENT_FRAME_COUNT])
+    return tuple(_SOURCE_POSITION.findall("\n".join(list_fatal_lines(message)))[:_CLIENT_FRAME_COUNT])
 
 
 def get_backtrace(message: str) -> tuple[str, ...]:
     """Return the fatal line and all frames, or nothing if different statements could give the same."""
-    frames, lines = _list_frames(message), _list_fatal_lines(message)
+    frames, lines = _list_frames(message), list_fatal_lines(message)
     # A compiler merges the traps of one function into one instruction without a line.
     inner = list_failure_frames(message)
     has_line = any(map(_SOURCE_POSITION.search, inner)) and not any(map(_FILE_WITHOUT_LINE.search, inner))

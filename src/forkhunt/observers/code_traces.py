@@ -5,6 +5,7 @@ See journal/decisions/daemon-feedback.md.
 
 import hashlib
 import re
+from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property
@@ -51,6 +52,11 @@ _UNTRACED_FILE: Final = re.compile(
 )
 
 
+def is_traced_file(path: str | None) -> bool:
+    """Test whether the source file `path` can say something about the state of a node."""
+    return not _UNTRACED_FILE.search(path or "")
+
+
 class UnpublishedRunError(Exception):
     """Keeps a run with breakpoints from being published, where it could become a report."""
 
@@ -71,8 +77,26 @@ class BuildCode:
         # A strong reference would keep the entry of `_CODES` alive.
         self._simulator, self._name, self._image = proxy(simulator), name, runtime.image
         self.breakpoints = runtime.image.create_breakpoints(blocks.addresses, blocks.offsets)
-        self.lines = blocks.lines
+        self.lines, self._addresses = blocks.lines, blocks.addresses
         self.key = hashlib.sha256(np.array(blocks.addresses, np.int64).tobytes()).hexdigest()[:16]
+
+    def locate_block(self, block: int) -> tuple[str, int] | None:
+        """Return the function and instruction at which `block` starts, as in a `Suspend` rule."""
+        table, address = self._image.function_table, self._addresses[block]
+        for function in table.find_functions(table.find_name(address)):
+            if function.start <= address < function.end:
+                return function.symbol, sum(item.ip < address for item in table.decode_body(function))
+        return None
+
+    def find_block(self, name: str, instruction: int) -> int | None:
+        """Return the block with the `instruction` of the function `name`, as in a `Suspend` rule."""
+        table = self._image.function_table
+        for function in table.find_functions(name):
+            if body := table.decode_body(function):
+                block = bisect_right(self._addresses, body[instruction % len(body)].ip) - 1
+                if block >= 0 and self._addresses[block] >= function.start:
+                    return block
+        return None
 
     @contextmanager
     def insert_breakpoints(self, *, is_traced: bool, is_counted: bool) -> Iterator[None]:
@@ -96,7 +120,7 @@ class BuildCode:
         protocol, digest = self._simulator.protocol, self._simulator.digests[self._name]
         key = hash_keys(digest, protocol.name, protocol.version, compute_source_digest(Path(__file__).parent))
         data = load_value(get_cache_directory("blocks") / f"{key}.analysis", bytes, self._find_common_blocks)
-        is_own = [not _UNTRACED_FILE.search(location.file or "") for location in self.lines.locations]
+        is_own = [is_traced_file(location.file) for location in self.lines.locations]
         is_uncommon = np.array([any(is_own[item] for item in block) for block in self.lines.blocks], np.bool_)
         is_uncommon[np.frombuffer(data, np.uint32)] = False
         return is_uncommon

@@ -15,9 +15,11 @@ from forkhunt.observers.code_traces import TracingSimulator, trace_run
 from forkhunt.observers.symptoms import find_similar_divergence
 from forkhunt.simulator.result import Hit, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
 from forkhunt.triage.attribution.behaviors import list_fork_violations
 from forkhunt.triage.attribution.interface import Classification
 from forkhunt.triage.attribution.releases import ReleaseAttribution
+from forkhunt.triage.causes.named_locations import list_named_locations
 from forkhunt.triage.causes.spectra import CLOSE_DISTANCE, Suspicion, collect_spectrum, measure_distance
 from forkhunt.triage.detection.reports import find_report_evidence
 from forkhunt.triage.minimize.goals import DivergenceGoal
@@ -59,7 +61,12 @@ def add_traced_lines(
         elif not (result.divergences or result.failures or result.violations):
             passing.append(collect_spectrum(tracer, result))
     suspicion = Suspicion(collect_spectrum(tracer, runs[minimal]), failing, passing)
-    locations = suspicion.list_locations(faulty_nodes)
+    named = list_named_locations(tracer, minimal, runs[minimal])
+    names = {location.function for location in named}
+    ranked = (
+        location for location in suspicion.list_locations(faulty_nodes) if location.function not in names
+    )
+    locations = (*named, *ranked)[: tuning.MAX_LOCATION_COUNT]
     return structs.replace(cause, traced_lines=suspicion.select_features(), locations=locations)
 
 
