@@ -10,10 +10,12 @@ from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.fuzzer.request_generator import draw_value
+from forkhunt.fuzzer.restart_cycles import add_restart_cycles
 from forkhunt.model.request_validation import validate_request
 from forkhunt.model.requests import Variable, get_request
-from forkhunt.model.scenario import Crash
+from forkhunt.model.scenario import Crash, Match
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.model.scenario_factory import create_scenario
 
 
 def create_generator(store, simulator):
@@ -60,7 +62,7 @@ def test_series_aims_crashes_at_requests_and_finds_only_a_real_loss(store, argum
         0,
         0,
     )
-    while run_count < 40:
+    while run_count < 80:
         # The store does not replicate, so only a single node has every write.
         if len((scenario := series.generate_scenario()).clients) == 1:
             result, run_count = simulator.run(scenario), run_count + 1
@@ -72,3 +74,17 @@ def test_series_aims_crashes_at_requests_and_finds_only_a_real_loss(store, argum
             }
     assert {"request", "reply", "file"} <= triggers
     assert bool(loss_count) == bool(arguments)
+
+
+def test_restart_cycles_crash_each_process_after_its_own_requests(store):
+    simulator = store.load_simulator()
+    generator = create_generator(store, simulator)
+    scenario = create_scenario(simulator.protocol, ("a",), heights=200)
+    scenario = add_restart_cycles(Random(0), generator.requests, scenario, Match(senders=(0,)), ())
+    result = simulator.run(scenario)
+    assert result.fired_rules == set(range(len(scenario.rules)))
+    last_events = {event.restart_count: event for event in result.events}
+    crashes = [rule for rule in scenario.rules if isinstance(rule, Crash)]
+    assert len(crashes) == max(last_events) == 8
+    assert all(last_events[index].is_request for index, crash in enumerate(crashes) if not crash.grace_ms)
+    assert (result.ending, result.violations) == ("finished", ())

@@ -1,15 +1,23 @@
 """The corpus of daemons, and the extensions of its scenarios at rare code."""
 
+import operator
 from random import Random
 
 import pytest
 from msgspec import structs
-from two_bug_daemon import create_cluster, create_interrupted_check, create_restart, load_simulator
+from two_bug_daemon import (
+    create_clock_jump,
+    create_cluster,
+    create_interrupted_check,
+    create_restart,
+    load_simulator,
+)
 
 from forkhunt.engine.local import LocalEngine
 from forkhunt.fuzzer.code_corpus import CodeCorpus, CodeParent
-from forkhunt.fuzzer.code_search import CodeSearch, cut_scenario
+from forkhunt.fuzzer.code_search import CodeSearch, StepFaultGenerator, cut_scenario
 from forkhunt.fuzzer.corpus import Corpus
+from forkhunt.fuzzer.event_faults import EventFaultGenerator
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.model.scenario import Match, Pause
 from forkhunt.model.scenario_validation import validate_scenario
@@ -39,7 +47,7 @@ def test_corpus_passes_runs_with_new_code_to_later_units(simulator):
     assert not add_run(corpus, simulator, *create_interrupted_check(0))
 
     later = CodeCorpus(simulator, Corpus(simulator, first.new_entries), OPTIONS)
-    assert later.choose_parent(Random(0)) == create_cluster(simulator, create_restart(0))
+    assert later.choose_target(Random(0))[0] == create_cluster(simulator, create_restart(0))
     assert not add_run(later, simulator, create_restart(2))
     other_sizes = structs.replace(OPTIONS, node_counts=(4,))
     assert not CodeCorpus(simulator, Corpus(simulator, first.new_entries), other_sizes).parents
@@ -57,6 +65,46 @@ def test_extensions_meet_the_short_window_of_rare_code(simulator):
         fork_count += bool(result.divergences)
     # A crash of any node at any time would meet it in one run of 200.
     assert fork_count >= 5
+
+
+def test_target_has_the_simplest_parent_with_its_code(simulator):
+    corpus, pauses = (
+        CodeCorpus(simulator, Corpus(simulator), OPTIONS),
+        [Pause(nodes=(2,), duration_ms=1)] * 20,
+    )
+    assert add_run(corpus, simulator, create_restart(0))
+    # All nodes have the bug of the clock, and so they agree.
+    assert add_run(corpus, simulator, create_restart(0), *pauses, *map(create_clock_jump, range(3)))
+    targets = [corpus.choose_target(Random(seed)) for seed in range(100)]
+    steps = simulator.run(create_cluster(simulator, create_restart(0))).code_steps
+    is_old = [any(corpus.has_target(step, target) for step in steps) for _, target in targets]
+    is_simple = [len(scenario.rules) == 1 for scenario, _ in targets]
+    assert 0 < sum(is_old) < len(targets)
+    assert sum(map(operator.eq, is_old, is_simple)) >= 90
+
+
+def test_race_suspends_a_thread_within_its_step(simulator):
+    corpus, scenario = (
+        CodeCorpus(simulator, Corpus(simulator), OPTIONS),
+        create_cluster(simulator, create_restart(0)),
+    )
+    result = simulator.run(scenario)
+    step = next(step for step in result.code_steps if step.node == 0 and step.time_ms > 600)
+    requests = Generator(Random(0), simulator.protocol, ("a", "b"), OPTIONS).requests
+    for seed in range(5):
+        faults = StepFaultGenerator(Random(seed), simulator.protocol, scenario, result, step)
+        raced = faults.add_race(requests, corpus.choose_locations(Random(seed), step, 1))
+        [suspension] = [event for event in simulator.run(raced).events if event.name == "thread.suspend"]
+        assert (suspension.node, suspension.time_ms) == (0, step.time_ms)
+
+
+def test_moved_crash_precedes_the_old_one_on_its_node(simulator):
+    scenario = create_cluster(simulator, create_restart(1, time_ms=500))
+    faults = EventFaultGenerator(Random(0), simulator.protocol, scenario, simulator.run(scenario))
+    moved = [faults.move_crash() for _ in range(10)]
+    assert {rule.nodes for item in moved for rule in item.rules} == {(1,)}
+    assert all(simulator.run(item).rule_start_times[0] < 500 for item in moved)
+    assert len({item.rules[0].at for item in moved}) > 2
 
 
 def test_cut_keeps_the_run_until_its_time(simulator):

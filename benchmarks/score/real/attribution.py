@@ -5,7 +5,7 @@ fixed. Another build can miss a narrow window by chance, so that pass needs evid
 """
 
 from collections.abc import Callable, Mapping
-from functools import cache
+from functools import cache, partial
 from math import comb
 from pathlib import Path
 from typing import Final, Literal
@@ -132,11 +132,13 @@ def _load_simulator(campaign_path: Path, release: str) -> Simulator:
     return create_simulator(load_protocol(campaign.protocol), renamed)
 
 
+def load_role(bug: RealBug, builds_directory: Path, role: Role) -> Simulator:
+    """Return the simulator of the build `role`, which runs the scenarios of the affected release."""
+    return _load_simulator(bug.get_campaign_path(builds_directory, role), bug.details.affected)
+
+
 def attribute_form(bug: RealBug, builds_directory: Path, form: bytes) -> Attribution:
     """Like `attribute_scenario`, for an encoded scenario of a campaign on the affected release."""
-
-    def load_simulator(role: Role) -> Simulator:
-        return _load_simulator(bug.get_campaign_path(builds_directory, role), bug.details.affected)
-
+    load_simulator = partial(load_role, bug, builds_directory)
     scenario = decode_scenario(form, load_simulator("affected").protocol)
     return attribute_scenario(lambda role, variant: load_simulator(role).run(variant), scenario)

@@ -203,6 +203,11 @@ class DaemonStage(ClusterStage):
         self._follow_up = None if self._follow_up else extend_lag(self._generator, *trial)
         if self._is_guided_series:
             self._code_search.add_run(*trial, is_new=is_new)
+        elif is_new and self._prefers_parent():
+            # Its steps are still cached, and it need not run again as a parent.
+            self._is_guided_series = True
+            self._code_search.start_extensions(*trial)
+            self._series.end_series()
         else:
             self._series.add_run(*trial)
         return trial

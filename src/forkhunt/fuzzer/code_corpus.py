@@ -6,10 +6,9 @@ See journal/decisions/daemon-feedback.md.
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Sequence
 from functools import lru_cache
 from random import Random
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,6 +35,18 @@ class CodeParent(Record):
     scenario: bytes
     features: tuple[tuple[str, bytes], ...]
     event_count: int
+
+
+class Target(NamedTuple):
+    """A `feature` of the builds with the `BuildCode.key` `key`."""
+
+    key: str
+    feature: int
+
+
+def _weigh_counts(counts: NDArray[np.int32]) -> NDArray[np.int64]:
+    """Return the inverse roots of `counts`, as integers, whose sums are equal on every host."""
+    return ((1 << 16) / np.sqrt(np.maximum(1, counts))).astype(np.int64)
 
 
 def _encode_features(features: Features) -> bytes:
@@ -65,7 +76,6 @@ class CodeCorpus:
         # By `BuildCode.key` and feature: the parents that have it.
         self._counts: defaultdict[str, NDArray[np.int32]] = defaultdict(lambda: np.zeros(0, np.int32))
         self.parents: list[CodeParent] = []
-        self._weights: list[float] = []
         for parent in corpus.list_records(CodeParent, self._scope):
             self._insert_parent(parent)
 
@@ -79,12 +89,6 @@ class CodeCorpus:
         for key, data in parent.features:
             features = _decode_features(data)
             self._get_counts(key, features)[features] += 1
-
-    def _measure_rarity(self, key: str, features: Features) -> float:
-        """The root keeps a long path through new code from outweighing a few rare branches."""
-        counts = np.maximum(1, self._get_counts(key, features)[features])
-        # Integers give every host the same sum.
-        return math.sqrt(int(((1 << 30) // counts.astype(np.int64) ** 3).sum()))
 
     def add_run(self, scenario: Scenario, result: RunResult) -> bool:
         """Keep `scenario` if its `result` has a new feature, and return whether it has."""
@@ -107,20 +111,39 @@ class CodeCorpus:
             self._insert_parent(parent)
         return bool(new_features)
 
-    def choose_parent(self, random: Random) -> Scenario:
-        """Return one of `parents`. The more rare code it has, and the cheaper it is, the likelier."""
-        for parent in self.parents[len(self._weights) :]:
-            rarity = sum(self._measure_rarity(key, _decode_features(data)) for key, data in parent.features)
-            self._weights.append(math.sqrt(rarity / max(1, parent.event_count)))
-        [parent] = random.choices(self.parents, self._weights)
-        return decode_scenario(parent.scenario, self._simulator.protocol)
+    def choose_target(self, random: Random) -> tuple[Scenario, Target]:
+        """Return a feature, and one of the `parents` that have it.
 
-    def weigh_steps(self, steps: Sequence[CodeStep]) -> list[float]:
-        """Return for each of `steps` how rare its code is."""
-        return [
-            1
-            + self._measure_rarity(
-                load_build_code(self._simulator, step.client).key, _list_step_features(step)
-            )
-            for step in steps
+        An operation with much code gets more attempts than one rare branch. The newest parents have all the
+        faults of their ancestors, so a simple one is preferred.
+        """
+        key = random.choice(sorted({key for parent in self.parents for key, _ in parent.features}))
+        features = np.flatnonzero(self._counts[key])
+        [feature] = random.choices(features.tolist(), _weigh_counts(self._counts[key][features]).tolist())
+        parents = [
+            parent
+            for parent in self.parents
+            if any(item == key and feature in _decode_features(data) for item, data in parent.features)
         ]
+        weights = [1 / math.sqrt(1 + parent.event_count) / len(parent.scenario) ** 2 for parent in parents]
+        [parent] = random.choices(parents, weights)
+        return decode_scenario(parent.scenario, self._simulator.protocol), Target(key, feature)
+
+    def has_target(self, step: CodeStep, target: Target) -> bool:
+        """Test whether `step` has the feature of `target`."""
+        is_same_code = load_build_code(self._simulator, step.client).key == target.key
+        return is_same_code and target.feature in _list_step_features(step)
+
+    def _weigh_features(self, step: CodeStep) -> NDArray[np.int64]:
+        key, features = load_build_code(self._simulator, step.client).key, _list_step_features(step)
+        return _weigh_counts(self._get_counts(key, features)[features])
+
+    def choose_locations(self, random: Random, step: CodeStep, count: int) -> list[tuple[str, int]]:
+        """Return up to `count` functions and instructions that `step` first ran. Rare ones are likelier."""
+        blocks = random.choices(get_step_blocks(step).tolist(), self._weigh_features(step).tolist(), k=count)
+        locations = map(load_build_code(self._simulator, step.client).locate_block, dict.fromkeys(blocks))
+        return list(filter(None, locations))
+
+    def weigh_step(self, step: CodeStep) -> float:
+        """Return how rare the code of `step` is. The root keeps a long path from outweighing all others."""
+        return math.sqrt(int((self._weigh_features(step) ** 2).sum()))

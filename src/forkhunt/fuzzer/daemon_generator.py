@@ -6,12 +6,12 @@ from typing import Final
 from msgspec import structs
 
 from forkhunt.fuzzer import tuning
-from forkhunt.fuzzer.event_faults import ROUND_MS, EventFaultGenerator, take_minority
+from forkhunt.fuzzer.event_faults import EventFaultGenerator
 from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import assign_clients, choose_byzantine, create_cluster
-from forkhunt.fuzzer.operations import add_member_changes, add_rolling_restart, make_graceful
-from forkhunt.model.groups import shuffle_nodes, sort_nodes
-from forkhunt.model.scenario import Crash, Match, Partition, Scenario, add_rules
+from forkhunt.fuzzer.operations import add_member_changes, add_rolling_restart
+from forkhunt.fuzzer.outages import add_outage
+from forkhunt.model.scenario import Scenario
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.result import RunResult
 
@@ -37,6 +37,10 @@ class DaemonGenerator:
         """Whether the current series goes on."""
         return self._faults is not None and self._remaining_count > 0
 
+    def end_series(self) -> None:
+        """Make the next scenario the first of a new series."""
+        self._remaining_count = 0
+
     def add_run(self, scenario: Scenario, result: RunResult) -> None:
         """Make `scenario` the one to extend, unless it stalled, failed or forked: so would its extensions."""
         if result.events and result.ending == "finished" and not (result.divergences or result.failures):
@@ -56,6 +60,8 @@ class DaemonGenerator:
         if self._has_workload and (self._is_single_node or random.random() < tuning.EVEN_PROBABILITY):
             if random.random() < tuning.OCCASIONAL_PROBABILITY:
                 return self._faults.add_requests(requests)
+            if random.random() < 1 / 3:
+                return self._first_faults.add_restart_cycles(requests)
             # Earlier faults make requests fail and runs longer, so half of these have none of them.
             faults = random.choice((self._faults, self._first_faults))
             if random.random() < (
@@ -68,6 +74,8 @@ class DaemonGenerator:
         # Planned rounds already change the quorum.
         if random.randrange(6) < (5 if self._has_rounds else 2):
             return self._faults.add_crash()
+        if random.random() < tuning.EVEN_PROBABILITY:
+            return self._faults.add_rotation(requests)
         return self._faults.add_quorum_change()
 
     def _start_series(self) -> Scenario:
@@ -105,26 +113,8 @@ class DaemonGenerator:
         scenario = self._add_operations(scenario, height, has_upgrade=has_upgrade)
         if self._has_workload and random.random() < tuning.EVEN_PROBABILITY:
             return scenario
-        outage = self._generate_outage(scenario, height + 1)
-        if random.random() < _RESTARTED_QUORUM_PROBABILITY:
-            return self._restart_quorum(scenario, outage, height + 1)
-        return add_rules(scenario, [outage])
-
-    def _restart_quorum(self, scenario: Scenario, outage: Crash | Partition, height: int) -> Scenario:
-        """Restart the other nodes within a longer `outage`, which begins at `height`.
-
-        They lose the entries that they kept only in memory, or write a snapshot as they stop. Whatever their
-        limits are, the absent nodes then often need a state transfer.
-        """
-        random, field = self._random, "down_ms" if isinstance(outage, Crash) else "duration_ms"
-        outage = structs.replace(outage, **{field: getattr(outage, field) + 3 * ROUND_MS})
-        height = random.randint(height + 2, max(scenario.heights, height + 5))
-        nodes = sort_nodes(set(range(len(scenario.clients))) - set(outage.nodes))
-        restart = Crash(at=Match(height), nodes=nodes, down_ms=1, disk="cache")
-        if random.random() < tuning.EVEN_PROBABILITY:
-            restart = make_graceful(random, restart)
-        scenario = structs.replace(scenario, heights=max(scenario.heights, height + 2))
-        return add_rules(scenario, [outage, restart])
+        restarts_quorum = random.random() < _RESTARTED_QUORUM_PROBABILITY
+        return add_outage(random, protocol, scenario, height + 1, restarts_quorum=restarts_quorum)
 
     def _add_operations(self, scenario: Scenario, height: int, *, has_upgrade: bool) -> Scenario:
         """Add what an operator does from `height` on: often nothing, unless there is an upgrade to test."""
@@ -146,13 +136,3 @@ class DaemonGenerator:
         scenario = structs.replace(scenario, clients=(random.choice(self._generator.names),), stakes=(1,))
         scenario = structs.replace(scenario, genesis=protocol.generate_genesis(random, scenario))
         return self._generator.requests.add_workload(scenario)
-
-    def _generate_outage(self, scenario: Scenario, height: int) -> Crash | Partition:
-        """Leave only a quorum, for long enough that the others need a snapshot or block sync."""
-        random = self._random
-        nodes = take_minority(self._protocol, scenario, shuffle_nodes(random, range(len(scenario.clients))))
-        duration_ms = random.randint(2 * ROUND_MS, 5 * ROUND_MS)
-        if random.random() < tuning.EVEN_PROBABILITY:
-            crash = Crash(at=Match(height), nodes=nodes, down_ms=duration_ms)
-            return make_graceful(random, crash) if random.random() < tuning.OCCASIONAL_PROBABILITY else crash
-        return Partition(at=Match(height), nodes=nodes, duration_ms=duration_ms)

@@ -7,8 +7,8 @@ from typing import Final
 
 from msgspec import structs
 
-from forkhunt.fuzzer.event_faults import ROUND_MS
 from forkhunt.fuzzer.header import generate_seed
+from forkhunt.fuzzer.outages import ROUND_MS
 from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.events import DaemonEvent
 from forkhunt.model.message_edits import OPERATIONS_BY_KIND, Kind

@@ -18,9 +18,11 @@ from msgspec import structs
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.faults import generate_disk_fault
 from forkhunt.fuzzer.operations import make_graceful
+from forkhunt.fuzzer.outages import ROUND_MS, extend_run, generate_rotation, take_minority
 from forkhunt.fuzzer.request_generator import RequestGenerator
+from forkhunt.fuzzer.restart_cycles import RESTART_CYCLES_MS, add_restart_cycles
 from forkhunt.model.events import CHECK_PREFIX, REPLY_PREFIX, REQUEST_PREFIX, DaemonEvent
-from forkhunt.model.groups import shuffle_nodes, sort_nodes, take_within
+from forkhunt.model.groups import shuffle_nodes, sort_nodes
 from forkhunt.model.protocol import Protocol
 from forkhunt.model.requests import get_request
 from forkhunt.model.scenario import Crash, Match, Nodes, Partition, Rule, Scenario, Submit
@@ -28,10 +30,10 @@ from forkhunt.simulator.result import RunResult
 
 # Counters and random names, and the characters that a glob interprets.
 _VARIABLE_PART: Final = re.compile(r"[0-9a-f]{8,}|\d+|[*?[]")
-# `time_scale` makes an election or a round about this long.
-ROUND_MS: Final = 500
 # After its reply, a request can still have effects on other nodes, or in the background.
 _EFFECT_MS: Final = ROUND_MS // 4
+# In events of one node.
+_MOVE_DISTANCES: Final = (4, 12, 40)
 
 
 def _get_kind(event: DaemonEvent) -> tuple[str, str]:
@@ -58,14 +60,6 @@ def choose_event(random: Random, events: Sequence[DaemonEvent]) -> DaemonEvent:
     events = _choose_group(random, events, _get_kind)
     # A burst of occurrences counts as one.
     return random.choice(_choose_group(random, events, lambda event: 4 * event.time_ms // ROUND_MS))
-
-
-def take_minority(protocol: Protocol, scenario: Scenario, order: Sequence[int]) -> Nodes:
-    """Return as many early nodes of `order` as a quorum can spare, and at least one."""
-    weights = protocol.get_initial_weights(scenario)
-    return sort_nodes(
-        take_within(order, weights, sum(weights) - protocol.get_quorum(sum(weights))) or order[:1]
-    )
 
 
 def create_match(events: Sequence[DaemonEvent], event: DaemonEvent) -> Match:
@@ -185,7 +179,67 @@ class EventFaultGenerator:
             skip = random.randrange(random.choice((8, 40, 150)))
             at = Match(path="*", restarts=event.restart_count + len(crashes), skip=skip)
             crashes.append(self._create_crash(at, nodes, 1))
+        if random.random() < 1 / 3:
+            crashes += self._create_concurrent_crashes(event)
         return self._finish(event, (*self._scenario.rules, *crashes))
+
+    def _create_concurrent_crashes(self, event: DaemonEvent) -> list[Crash]:
+        """The other nodes do the same work at about the time of `event`, so each tries a point of its own."""
+        events_by_node = defaultdict(list)
+        for item in self._list_events(event.time_ms - _EFFECT_MS // 2, event.time_ms + _EFFECT_MS // 2):
+            if item.is_file_operation and item.node != event.node and item.node < len(self._scenario.clients):
+                events_by_node[item.node].append(item)
+        return [
+            self._create_crash(create_match(self._events, choose_event(self._random, events)), (node,), 1)
+            for node, events in events_by_node.items()
+        ]
+
+    def move_crash(self) -> Scenario:
+        """Move a crash to a slightly earlier event of its node. A nearly equal state can hide the bug."""
+        random, rules = self._random, list(self._scenario.rules)
+        crashes = [
+            (time_ms, index, rule)
+            for index, time_ms in sorted(self._start_times.items())
+            if isinstance(rule := rules[index], Crash)
+        ]
+        if not crashes:
+            return self.add_crash()
+        time_ms, index, crash = random.choice((max(crashes), random.choice(crashes)))
+        node = random.choice(crash.nodes)
+        events = [item for item in self._events if item.node == node and item.time_ms <= time_ms]
+        if not (events := events[-random.choice(_MOVE_DISTANCES) :]):
+            return self.add_crash()
+        moved = self._create_crash(create_match(self._events, random.choice(events)), (node,), crash.down_ms)
+        others = tuple(other for other in crash.nodes if other != node)
+        rules[index : index + 1] = [moved, *[structs.replace(crash, nodes=others)] * bool(others)]
+        return structs.replace(self._scenario, rules=tuple(rules))
+
+    def add_restart_cycles(self, generator: RequestGenerator) -> Scenario:
+        """From an event on, restart its node repeatedly, each time right after requests."""
+        event = self._choose_late_event()
+        rules, _ = self._end_faults(event.time_ms)
+        node = event.node % len(self._scenario.clients)
+        start = Match(senders=(node,), restarts=event.restart_count, time_ms=event.time_ms)
+        names = sorted(
+            {item.name for item in self._events if not (item.is_file_operation or item.is_request)}
+        )
+        end_ms = event.time_ms + RESTART_CYCLES_MS
+        scenario = extend_run(self._finish(event, rules), self._events, event.time_ms, end_ms)
+        return add_restart_cycles(self._random, generator, scenario, start, names)
+
+    def add_rotation(self, generator: RequestGenerator) -> Scenario:
+        """From an event on, cut one minority off after another, often with writes that have checks."""
+        random, event = self._random, self._choose_change_event()
+        start_ms = event.time_ms + random.choice((1, random.randint(1, ROUND_MS // 8)))
+        rules, absent_nodes = self._end_faults(start_ms)
+        outages, end_ms = generate_rotation(
+            random, self._protocol, self._scenario, start_ms, sorted(absent_nodes) or [event.node]
+        )
+        scenario = extend_run(self._finish(event, (*rules, *outages)), self._events, start_ms, end_ms)
+        if generator.has_requests and random.random() < tuning.EVEN_PROBABILITY:
+            at = Match(time_ms=random.choice(outages).at.time_ms + random.randint(0, ROUND_MS))
+            return generator.add_writes(scenario, at)
+        return scenario
 
     def add_earlier_crash(self) -> Scenario:
         """Just before all faults, crash a node that crashes again later, and then reads what this left."""

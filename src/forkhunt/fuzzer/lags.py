@@ -4,8 +4,8 @@ It shows no different value until it finalizes again, or until the other nodes d
 """
 
 from forkhunt.fuzzer import tuning
-from forkhunt.fuzzer.event_faults import ROUND_MS
 from forkhunt.fuzzer.generator import Generator
+from forkhunt.fuzzer.outages import ROUND_MS
 from forkhunt.model.groups import sort_nodes
 from forkhunt.model.scenario import Crash, Match, Scenario, add_rules
 from forkhunt.simulator.kernel import STALL_TIMEOUT_MS
@@ -13,14 +13,15 @@ from forkhunt.simulator.result import RunResult
 
 
 def extend_lag(generator: Generator, scenario: Scenario, result: RunResult) -> Scenario | None:
-    """Return `scenario` with requests or a crash after its faults, if a node only lags in `result`."""
+    """Return `scenario` with writes and a crash after its faults, if a node only lags in `result`."""
     if result.ending != "lag" or result.divergences or result.failures or result.violations:
         return None
     random, heights = generator.random, result.finalized_heights
     # The timeout began when the last fault ended.
     at = Match(time_ms=max(1, result.duration_ms - STALL_TIMEOUT_MS) + random.randint(0, 2 * ROUND_MS))
-    if generator.requests.has_requests and random.random() < tuning.EVEN_PROBABILITY:
-        return generator.requests.add_writes(scenario, at)
+    if generator.requests.has_requests and random.random() < tuning.USUAL_PROBABILITY:
+        scenario = generator.requests.add_writes(scenario, at)
+        at = Match(time_ms=at.time_ms + 2 * ROUND_MS)
     lagging = sort_nodes(node for node, height in heights.items() if height < scenario.heights)
     others = sort_nodes(heights.keys() - lagging)
     nodes = random.choice((lagging, others, (random.choice(others),)))

@@ -22,8 +22,8 @@ from forkhunt.fuzzer.edit_generation import (
     list_sweep_edits,
     read_fields,
 )
-from forkhunt.fuzzer.event_faults import ROUND_MS
 from forkhunt.fuzzer.header import generate_seed
+from forkhunt.fuzzer.outages import ROUND_MS
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.build import Build
 from forkhunt.model.campaign import MAX_BUILDS

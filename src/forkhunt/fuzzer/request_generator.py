@@ -14,10 +14,13 @@ from forkhunt.model.scenario import Match, Scenario, Submit, add_rules, replace_
 # The mean time between the requests of a burst, on the daemon's clock. A write takes two or three latencies,
 # so the first gaps make requests concurrent, and the last make them sequential.
 _GAPS_MS: Final = (0, 20, 150, 150, 400)
+_SEQUENCE_GAPS_MS: Final = (20, 60, 150, 150)
 # Long enough for a daemon to answer a request during a sync, and for Go to run other goroutines.
 _SYNC_TIMES_US: Final = (400, 400, 3000)
 _BURST_SIZES: Final = (2, 4, 6, 8, 12, 20)
+_VARIED_BURST_SIZES: Final = (6, 10, 16)
 _MIX_SIZES: Final = (2, 3, 3, 4, 4, 6, 10)
+_UNIFORM_PROBABILITY: Final = 1 / 3
 
 
 def draw_value(random: Random, variable: Variable) -> str | int:
@@ -59,11 +62,17 @@ class RequestGenerator:
 
     def _choose_mix(self) -> dict[str, int]:
         """Enable only some templates, so that each occurs often enough to meet the others."""
-        remaining, mix = dict(self._weights), {}
-        for _ in range(min(len(remaining), self._random.choice(_MIX_SIZES))):
-            [name] = self._random.choices(list(remaining), list(remaining.values()))
-            mix[name] = remaining.pop(name)
+        mix = {name: self._weights[name] for name in self._sample_names(self._random.choice(_MIX_SIZES))}
         return mix if self._random.random() < tuning.EVEN_PROBABILITY else dict.fromkeys(mix, 1)
+
+    def _sample_names(self, count: int) -> list[str]:
+        """Return up to `count` different templates. A rare one is as likely to have a bug as a common one."""
+        is_uniform = self._random.random() < _UNIFORM_PROBABILITY
+        remaining, names = dict.fromkeys(self._weights, 1) if is_uniform else dict(self._weights), []
+        for _ in range(min(len(remaining), count)):
+            names += self._random.choices(list(remaining), list(remaining.values()))
+            del remaining[names[-1]]
+        return names
 
     def _pin_variables(self) -> dict[str, str | int]:
         """Give some variables one value throughout, so that requests meet on one key or revision."""
@@ -77,19 +86,21 @@ class RequestGenerator:
     def _is_write(self, name: str) -> bool:
         return bool(self.templates[name].keys or self.templates[name].check)
 
+    def _draw_names(self, mix: Mapping[str, int], count: int) -> list[str]:
+        return self._random.choices(list(mix), list(mix.values()), k=count)
+
     def _add_burst(
         self,
         scenario: Scenario,
         at: Match,
-        mix: Mapping[str, int],
+        names: Sequence[str],
         pinned: Mapping[str, str | int],
-        size: int,
         targets: Sequence[int] | None = None,
+        gaps_ms: Sequence[int] = _GAPS_MS,
     ) -> Scenario:
         random, nodes = self._random, range(len(scenario.clients))
         targets = targets or random.choice((nodes, [random.choice(nodes)]))
-        gap_ms, delay_ms, rules = random.choice(_GAPS_MS), 0, []
-        names = random.choices(list(mix), list(mix.values()), k=size)
+        gap_ms, delay_ms, rules = random.choice(gaps_ms), 0, []
         for name in names:
             request = structs.replace(self.create_request(name, pinned), delay_ms=delay_ms)
             rules.append(Submit(at=at, node=random.choice(targets), transaction=request))
@@ -110,7 +121,11 @@ class RequestGenerator:
             )
             # A single node sends no message.
             at = Match(height) if len(scenario.clients) > 1 else Match(1, type="finalize")
-            scenario = self._add_burst(scenario, at, mix, pinned, random.choice(_BURST_SIZES))
+            names = self._draw_names(mix, random.choice(_BURST_SIZES))
+            # A recovery or a state transfer then has many kinds of state to restore.
+            if random.random() < tuning.OCCASIONAL_PROBABILITY:
+                names = self._sample_names(random.choice(_VARIED_BURST_SIZES))
+            scenario = self._add_burst(scenario, at, names, pinned)
             if random.random() < tuning.EVEN_PROBABILITY:
                 mix = self._choose_mix()
         return scenario
@@ -121,12 +136,23 @@ class RequestGenerator:
         mix = dict.fromkeys((name for name in used if name in self._weights), 1)
         if not mix or self._random.random() < tuning.EVEN_PROBABILITY:
             mix = self._choose_mix()
-        return self._add_burst(scenario, at, mix, self._pin_variables(), self._random.randint(1, 4), nodes)
+        names = self._draw_names(mix, self._random.randint(1, 4))
+        return self._add_burst(scenario, at, names, self._pin_variables(), nodes)
+
+    def add_varied_requests(self, scenario: Scenario, at: Match, nodes: Sequence[int] | None) -> Scenario:
+        """Return `scenario` with many different requests right at `at`. They cost far less than a run."""
+        names = self._sample_names(self._random.choice(_VARIED_BURST_SIZES))
+        return self._add_burst(scenario, at, names, self._pin_variables(), nodes, _GAPS_MS[:2])
+
+    def add_sequence(self, scenario: Scenario, at: Match, nodes: Sequence[int]) -> Scenario:
+        """Return `scenario` with a few requests at `at`, which mostly follow one another."""
+        names = self._draw_names(self._choose_mix(), self._random.randint(2, 5))
+        return self._add_burst(scenario, at, names, self._pin_variables(), nodes, _SEQUENCE_GAPS_MS)
 
     def add_writes(self, scenario: Scenario, at: Match) -> Scenario:
         """Return `scenario` with a burst at `at`, of the templates that change keys if there are any."""
         mix = {name: weight for name, weight in self._weights.items() if self._is_write(name)}
-        return self._add_burst(scenario, at, mix or self._weights, {}, _BURST_SIZES[1])
+        return self._add_burst(scenario, at, self._draw_names(mix or self._weights, _BURST_SIZES[1]), {})
 
     def mutate_request(self, scenario: Scenario) -> Scenario:
         """Change one request's values, template, node or time, repeat it, or add others beside it."""

@@ -6,8 +6,8 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from forkhunt.fuzzer.event_faults import ROUND_MS
 from forkhunt.fuzzer.header import create_cluster
+from forkhunt.fuzzer.outages import ROUND_MS
 from forkhunt.fuzzer.request_generator import RequestGenerator
 from forkhunt.model.description import Description
 from forkhunt.model.documents import FieldError

@@ -81,8 +81,9 @@ def has_costly_startup(simulator: Simulator, options: SearchOptions) -> bool:
 def compute_overrun_limit(simulator: Simulator, options: SearchOptions, *, has_report: bool) -> int:
     """Return the work by which a unit may exceed its budget, so that it gets beyond its first stage.
 
-    Only the runs of one unit share a start-up. A unit that `has_report` must not hold that back for long.
+    Only the runs of one unit share a start-up, or form a series. One that `has_report` must deliver it soon.
     """
     is_long = not has_report and has_costly_startup(simulator, options)
     run_count = tuning.SHARED_STARTUP_RUN_COUNT if is_long else tuning.MIN_OVERRUN_RUN_COUNT
-    return max(tuning.MAX_OVERRUN_WORK, run_count * _measure_run(simulator.origin, options).work)
+    factor = tuning.SERIES_OVERRUN_FACTOR if simulator.protocol.has_connections and not has_report else 1
+    return max(factor * tuning.MAX_OVERRUN_WORK, run_count * _measure_run(simulator.origin, options).work)

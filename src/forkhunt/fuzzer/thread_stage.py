@@ -14,11 +14,11 @@ from msgspec import structs
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.daemon_generator import DaemonGenerator
-from forkhunt.fuzzer.event_faults import ROUND_MS
-from forkhunt.fuzzer.faults import generate_disk_fault
 from forkhunt.fuzzer.header import generate_seed
+from forkhunt.fuzzer.outages import ROUND_MS
+from forkhunt.fuzzer.races import CPU_COUNTS, SUSPENSION_DURATIONS_MS, create_resumption_crash, create_start
 from forkhunt.fuzzer.unit import SearchUnit, Trial
-from forkhunt.model.node_rules import FUNCTION_EVENT, RESUME_EVENT, SUSPEND_EVENT
+from forkhunt.model.node_rules import FUNCTION_EVENT, SUSPEND_EVENT
 from forkhunt.model.scenario import Crash, Match, Observe, Record, Scenario, Submit, Suspend, add_rules
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.observers.daemon_states import list_event_names
@@ -26,14 +26,10 @@ from forkhunt.runtimes.native.functions import FunctionTable
 from forkhunt.runtimes.native.runtime import NativeRuntime
 from forkhunt.runtimes.native.suspension_sites import Sites, find_sites
 
-# While one thread is suspended, the others need a CPU.
-_CPU_COUNTS: Final = (2, 4, 4)
 _SURVEY_PROBABILITY: Final = 1 / 8
 # Beyond this many, a survey is kept only if it has a new function.
 _MIN_SURVEY_COUNT: Final = 24
 _OBSERVED_NODE_COUNT: Final = 3
-# The other threads finish their work at hand, a periodic task runs, or a timeout expires.
-_DURATIONS_MS: Final = (1, ROUND_MS // 25, ROUND_MS // 8, ROUND_MS // 8, ROUND_MS // 3, ROUND_MS)
 _PASS_COUNTS: Final = (0, 0, 0, 0, 1, 1, 2, 3, 5, 8, 13)
 # Repeated suspensions build up a backlog, whose items then follow each other without a gap.
 _REPEAT_COUNTS: Final = (0, 0, 2, 4, 8)
@@ -79,13 +75,6 @@ def _encode_bitmap(table: FunctionTable, names: set[str]) -> bytes:
 @lru_cache(maxsize=1 << 14)
 def _get_sites(table: FunctionTable, index: int) -> Sites:
     return find_sites(table.functions[index], table)
-
-
-def _create_start(node: int, restart_count: int) -> Match:
-    """A first start only initializes, but a restart also recovers."""
-    if restart_count:
-        return Match(senders=(node,), restarts=restart_count, path="*")
-    return Match(senders=(node,), type="finalize")
 
 
 def has_thread_stage(unit: SearchUnit) -> bool:
@@ -144,7 +133,7 @@ class ThreadStage:
     def _run_survey(self) -> None:
         random, simulator = self._random, self._unit.simulator
         scenario = DaemonGenerator(self._generator, list_event_names(simulator)).generate_scenario()
-        genesis = structs.replace(scenario.genesis, cpu_count=random.choice(_CPU_COUNTS))
+        genesis = structs.replace(scenario.genesis, cpu_count=random.choice(CPU_COUNTS))
         scenario = self._protocol.adapt_scenario(random, structs.replace(scenario, genesis=genesis))
         # The nodes that faults act on run the rarest code.
         faulty_nodes = [node for rule in scenario.rules for node in getattr(rule, "nodes", ())]
@@ -154,7 +143,7 @@ class ThreadStage:
         names: dict[tuple[int, int], set[str]] = defaultdict(set)
         names |= {(node, count): set() for node in nodes for count in range(1 + (node in crashing_nodes))}
         observations = [
-            Observe(at=_create_start(*key), nodes=key[:1], subject="functions", duration_ms=20 * ROUND_MS)
+            Observe(at=create_start(*key), nodes=key[:1], subject="functions", duration_ms=20 * ROUND_MS)
             for key in names
         ]
         _, result = self._run_scenario(add_rules(scenario, observations))
@@ -193,7 +182,7 @@ class ThreadStage:
 
     def _draw_suspension(self, scenario: Scenario, window: _Window, at: Match) -> Suspend:
         random, indexes = self._random, _decode_bitmap(window.bitmap)
-        duration_ms = random.choice(_DURATIONS_MS)
+        duration_ms = random.choice(SUSPENSION_DURATIONS_MS)
         rule = Suspend(
             at=at,
             nodes=(window.node,),
@@ -234,13 +223,8 @@ class ThreadStage:
             )
         if not has_crash:
             return scenario
-        # The crash keeps what the other threads have done, and the suspended one has not.
-        at = structs.replace(
-            at, event=RESUME_EVENT, skip=random.randint(0, max(rule.repeat_count for rule in rules))
-        )
-        return add_rules(
-            scenario, [generate_disk_fault(random, Crash(at=at, nodes=(window.node,), down_ms=1))]
-        )
+        skip = random.randint(0, max(rule.repeat_count for rule in rules))
+        return add_rules(scenario, [create_resumption_crash(random, window.node, start.restarts, skip)])
 
     def _draw_scenario(self) -> Scenario:
         random = self._random
@@ -253,7 +237,7 @@ class ThreadStage:
             scenario = structs.replace(scenario, seed=generate_seed(random))
         # A race is within one node, so one run tries it on each, and again after each of its crashes.
         for window in survey.windows:
-            start = _create_start(window.node, window.restart_count)
+            start = create_start(window.node, window.restart_count)
             crash_count = random.choice(_CRASH_COUNTS)
             for index in range(crash_count or 1):
                 scenario = self._add_suspensions(scenario, window, start, has_crash=bool(crash_count))

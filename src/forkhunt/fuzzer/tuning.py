@@ -20,6 +20,8 @@ MIN_ITERATION_COUNT: Final = 30
 # These keep a campaign on slow or looping builds within two minutes of its duration.
 MAX_OVERRUN_WORK: Final = 15 * WORK_PER_SECOND
 MAX_RUN_WORK: Final = 8 * WORK_PER_SECOND
+# A series of a daemon ends with its unit, and the first limit would cut most of them in half.
+SERIES_OVERRUN_FACTOR: Final = 3
 # For costly daemons, those limits rise to these multiples of a run without faults. A stall lasts several.
 MIN_OVERRUN_RUN_COUNT: Final = 2
 RUN_WORK_FACTOR: Final = 8
