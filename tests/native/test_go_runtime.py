@@ -5,6 +5,7 @@ from described_programs import LOG_PATTERN
 from program_builds import PROGRAMS, build_program
 
 from forkhunt.files.loading import load_campaign
+from forkhunt.files.native.archive import pack_executable
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Observe
@@ -32,10 +33,14 @@ def run_case(tmp_path):
     script = 'go build -C "$SOURCE" -trimpath -buildvcs=false -ldflags="-s -w" -o "$OUTPUT" .'
     path = build_program(PROGRAMS / "go_runtime", script, "go")
 
-    def run(mode: str, settings: str = "", seed_count: int = 1, rules=()) -> list[list[str]]:
-        campaign_path = tmp_path / "campaign.toml"
+    def run(mode: str, settings: str = "", seed_count: int = 1, rules=(), is_packed=False) -> list[list[str]]:
+        campaign_path, packed_path = tmp_path / "campaign.toml", tmp_path / "packed"
+        if is_packed:
+            packed_path.write_bytes(pack_executable(path, data=[(PROGRAMS / "go_runtime", "/sources")]))
         campaign_path.write_text(
-            CAMPAIGN.format(path=path, mode=mode, pattern=LOG_PATTERN, settings=settings)
+            CAMPAIGN.format(
+                path=packed_path if is_packed else path, mode=mode, pattern=LOG_PATTERN, settings=settings
+            )
         )
         simulator = create_simulator(load_protocol("daemon"), load_campaign(campaign_path)[1])
         logs: list[list[str]] = []
@@ -99,12 +104,13 @@ def test_monitor_takes_the_processor_of_a_thread_that_keeps_it(run_case, mode):
     assert max(waits_ms) <= 40
 
 
-def test_monitor_sleeps_through_short_steps(run_case, monkeypatch):
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_monitor_sleeps_through_short_steps(run_case, monkeypatch, is_packed):
     sleeps, sleep = [], Clocks.sys_nanosleep
     monkeypatch.setattr(Clocks, "sys_nanosleep", lambda *arguments: sleeps.append(0) or sleep(*arguments))
     counts = []
     for period in 1, 1 << 64:
         monkeypatch.setattr(process, "_AWAKE_MONITOR_PERIOD", period)
-        run_case("tick")
+        run_case("tick", is_packed=is_packed)
         counts.append(len(sleeps) - sum(counts))
     assert counts[0] > 4 * counts[1]

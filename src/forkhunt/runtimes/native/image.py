@@ -57,8 +57,8 @@ class ExecutableImage:
 
     def __init__(self, build: bytes, name: str) -> None:
         self.name = name
-        # Whether a program of the build is written in Go.
-        self.has_go_code = _GO_MAGIC in build
+        # The paths of the programs that are written in Go.
+        self.go_programs: set[str] = set()
         # Shared by the `SpinDetector` of each process.
         self.spin_addresses: set[int] = set()
         self.breakpoints: Breakpoints | None = None
@@ -85,6 +85,8 @@ class ExecutableImage:
                         file.seek(offset + min(start, len(content)))
                         file.write(replace_instructions(content[start:end]))
                     file.seek(0, os.SEEK_END)
+                    if _GO_MAGIC in content:
+                        self.go_programs.add(path)
                 entries[path] = offset, len(content), elf
 
         # The seal leaves this mapping writable, and no client can obtain another.

@@ -222,8 +222,10 @@ class Process:
         # Where the build's executable is loaded, unless this process runs another of its programs.
         self._executable_base: int | None = None
         self._hooks: Hooks | None = None
-        is_go = self._image.has_go_code and revision >= Revision.SLEEPING_GO_MONITOR
-        self._go_monitor = GoMonitor(sandbox, scheduler) if is_go and seed % _AWAKE_MONITOR_PERIOD else None
+        self._may_defer_monitor = (
+            revision >= Revision.SLEEPING_GO_MONITOR and seed % _AWAKE_MONITOR_PERIOD != 0
+        )
+        self._go_monitor: GoMonitor | None = None
         self.call_hooks: dict[int, list[Callable[[], bool]]] = {}
         self.resumptions: list[Callable[[], None]] = []
         # The rule of each resumption, and the start and duration of its suspension in nanoseconds.
@@ -245,6 +247,8 @@ class Process:
             base = load_program(self._sandbox, self._memory, self._image, command, environment, entropy)
         except SystemCallError:
             raise ClientError("the executable's segments cannot be loaded") from None
+        if self._may_defer_monitor and command[0] in self._image.go_programs:
+            self._go_monitor = GoMonitor(self._sandbox, self.scheduler)
         self._executable_base = base if command[0] == EXECUTABLE_PATH else None
         if self._executable_base is not None and self._image.on_start is not None:
             self._image.on_start(self._sandbox, self.scheduler)
