@@ -157,7 +157,7 @@ def test_later_releases_in_a_cluster_rerun_the_scenario_of_an_error(tmp_path, ca
 
     assert "unsupported system call: fork" in run_release(1, 50)[1]["quarantined"]
     # Only a stored scenario can give this reason.
-    assert "rejected" in run_release(2, 1)[1]
+    assert "unsupported system call: fork" in run_release(2, 1)[1]["rejected"]
     assert run_release(3, 20, is_fixed=True) == (0, {})
 
 

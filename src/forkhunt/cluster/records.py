@@ -228,6 +228,8 @@ class TaskCompleted(BaseRecord):
     # As in `Submission`.
     setup_seconds: float = 0.0
     unkept_hit_count: int = 0
+    # The error of one scenario in `statistics.rejected_scenario_count`.
+    rejection: str = ""
 
 
 class TaskFailed(BaseRecord):

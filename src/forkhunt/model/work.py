@@ -316,6 +316,8 @@ class Observations(Record):
     shared_hits: tuple[SharedHit, ...] = ()
     shared_reports: tuple[SharedReport, ...] = ()
     regression_scenarios: tuple[bytes, ...] = ()
+    # The first error of each task's `Statistics.rejected_scenario_count`.
+    rejections: tuple[str, ...] = ()
 
     def __add__(self, other: "Observations") -> "Observations":
         return Observations(*map(operator.add, structs.astuple(self), structs.astuple(other)))

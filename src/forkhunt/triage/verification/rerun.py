@@ -1,15 +1,12 @@
 """Runs the scenarios of earlier builds on the current ones."""
 
-import logging
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest
-from forkhunt.runtimes.interface import StepError
 from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.unit_result import UnitResultBuilder
@@ -17,23 +14,6 @@ from forkhunt.triage.verification.binding import Binding, bind_scenario, list_bi
 from forkhunt.triage.verification.host_limits import run_with_host_margin
 from forkhunt.triage.verification.lineage import Lineage
 from forkhunt.triage.verification.upgrades import UpgradeBinder
-
-_logger = logging.getLogger(__name__)
-
-
-@contextmanager
-def skip_rejected_scenario(builder: UnitResultBuilder) -> Iterator[None]:
-    """End the block if the plug-in rejects its scenario, and count that. The count forbids `clean`.
-
-    An error that depends on the host fails the task instead, so that another worker repeats it.
-    """
-    try:
-        yield
-    except InputError as error:
-        if isinstance(error, StepError) and not error.is_portable:
-            raise
-        builder.counts["rejected_scenario_count"] += 1
-        _logger.warning("skipped a stored scenario that the plug-in rejects: %s", error)
 
 
 def bind_all_roles(
@@ -61,11 +41,11 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
     for encoded in request.scenarios:
         if request.has_shadows:
             builder.sink.start_submitted_scenario()
-        with skip_rejected_scenario(builder):
+        try:
             scenario = decode_scenario(encoded, simulator.protocol)
             variants = bind_all_roles(simulator, request.digests, lineage, scenario)
             if lineage and UpgradeBinder(simulator, lineage).has_unchecked_upgrade(scenario, variants):
-                builder.counts["rejected_scenario_count"] += 1
+                builder.add_rejection("`upgrades` does not say between which builds to run its upgrade")
             for index, variant in enumerate([item for item in variants if item not in seen]):
                 # The shadows of the first variant have given every build each node's inputs, but no
                 # other build's files.
@@ -75,3 +55,5 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
                 else:
                     builder.add_rerun(*run_with_host_margin(simulator, variant))
                 seen.add(variant)
+        except InputError as error:
+            builder.add_rejection(str(error))

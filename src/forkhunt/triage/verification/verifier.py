@@ -18,7 +18,6 @@ from forkhunt.triage import tuning
 from forkhunt.triage.unit_result import UnitResultBuilder
 from forkhunt.triage.verification.changes import ChangeChecker
 from forkhunt.triage.verification.evidence import EvidenceSearch
-from forkhunt.triage.verification.rerun import skip_rejected_scenario
 from forkhunt.triage.verification.series import TrialMap, TrialSeries
 from forkhunt.triage.verification.shadow_checks import ShadowChecker
 from forkhunt.triage.verification.trials import Trial, TrialRunner
@@ -109,8 +108,7 @@ class _Verification:
                 break
         self._replay_count = len(replayed - errors.keys())
         for message in errors.values():
-            with skip_rejected_scenario(builder):
-                raise InputError(message)
+            builder.add_rejection(message)
         if errors:
             self._add_observations([FixReason("rejected", fields=(("error", errors[min(errors)]),))])
         if not failed and any(map(is_needed, (*started, *pending))):

@@ -261,7 +261,8 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
             "scenarios are unchecked: the plug-in rejects them, they exceed the simulator's limits, "
             "or `upgrades` does not say between which builds to run their upgrade"
         )
-        yield Reason("rejected", message, subject)
+        detail = f"scenarios are unchecked, such as one with this error: {builds.rejection}"
+        yield Reason("rejected", detail if builds.rejection else message, subject, summary=message)
     for task_id, task in builds.quarantined.items():
         failures = builds.failures[task_id]
         summary = f"task {task_id} failed {len(failures)} times"

@@ -214,6 +214,8 @@ class _SubmissionWriter:
         # A unit is a pure function, so a late copy of its result must not outdate the waiver of a count.
         if self._untested_counts and not (self._is_repeated and isinstance(submission.task, ExploreTask)):
             details["untested_counts"] = dict(self._untested_counts)
+        if observations.rejections:
+            details["rejection"] = observations.rejections[0][:MAX_MESSAGE_LENGTH]
         # Otherwise two build sets would go on rerunning each other's hits. New occurrences soon end.
         if self._has_new_occurrence or not self._is_derived_from_rerun():
             self._hit_writer.keep_unclassified_hits(observations.hit_scenarios)

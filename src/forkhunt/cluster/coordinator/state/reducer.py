@@ -358,6 +358,7 @@ def _complete_task(state: CoordinatorState, record: records.TaskCompleted) -> No
         return
     if record.statistics.rejected_scenario_count:
         builds.incomplete_reruns.add((record.task, record.rerun_end))
+        builds.rejection = max(builds.rejection, record.rejection)
     # Another attempt at the task can have tested other occurrences.
     for symptom, count in record.untested_counts.items():
         builds.untested_counts[symptom] = builds.untested_counts.get(symptom, 0) + count

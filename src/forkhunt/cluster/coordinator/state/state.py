@@ -231,6 +231,8 @@ class BuildState(Struct):
     unexplained_reruns: dict[str, str] = {}
     # The id and end of each rerun that skipped scenarios which the plug-in rejects.
     incomplete_reruns: set[tuple[str, int]] = set()
+    # The error of one of those scenarios.
+    rejection: str = ""
     retried_attempts: set[str] = set()
     over_budget_fork_count: int = 0
     dropped_hit_count: int = 0
