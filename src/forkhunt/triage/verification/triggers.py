@@ -47,7 +47,10 @@ class TriggerChecker:
     def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
         self._form, self._simulator, pairs = form, comparison.simulator, roles.list_changed_successions()
         self._old = _load_probed_runtimes(form.simulator, dict.fromkeys(old for old, _ in pairs))
-        self._new = _load_probed_runtimes(self._simulator, dict.fromkeys(new for _, new in pairs))
+        # Runs select a probed runtime by its digest, so one name stands for all builds that have it.
+        names = {self._simulator.digests[new]: new for _, new in pairs}
+        pairs = [(old, names[self._simulator.digests[new]]) for old, new in pairs]
+        self._new = _load_probed_runtimes(self._simulator, names.values())
         self._old_simulator = form.simulator.copy_with_runtimes(self._old)
         self._triggers: dict[tuple[str, Outcome], bool] = {}
         # By successor and by its outcome: the culprit and the outcome that this one stands for.
