@@ -15,6 +15,7 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.runtimes.native.errors import UnsupportedError
+from forkhunt.runtimes.work_clock import WorkBudget
 
 SOURCES = Path(__file__).with_name("fixes")
 LOG_DESCRIPTION = """\
@@ -281,6 +282,42 @@ def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(load_da
     )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
     assert not verify_first_hit(old, new, [scenario]).is_fixed
+
+
+def load_frequent_bug(load_daemons, bug, macros):
+    """Return the old and the new engine, and scenarios of which one shows `bug`."""
+    old, new = (
+        load_daemons("chain_bugs", "PLAIN_VALUES", f"PLAIN_VALUES FAULT=WRONG_VALUE {item}")
+        for item in (f"RELEASE=2 {bug}", f"RELEASE=3 {macros}")
+    )
+    scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    return old, new, [structs.replace(scenario, rules=(Skew(nodes=(0, 1, 2), offset_ms=1),))]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("macros", "evidence"),
+    [("", ["same_events"]), ("FREQUENT_BUG FAULT_HEIGHT=40", []), ("HIDDEN_ID_SHIFT=7", [])],
+    ids=["true_fix", "other_height", "other_writes"],
+)
+def test_hits_in_one_of_three_runs_count_if_the_release_follows_the_old_run(load_daemons, macros, evidence):
+    result = verify_first_hit(*load_frequent_bug(load_daemons, "FREQUENT_BUG", macros))
+    assert (result.is_fixed, result.evidence) == (bool(evidence), evidence)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("run_count", "codes"), [(2, ["work_limit"]), (12, ["weak_evidence"]), (30, [])])
+def test_one_budget_bounds_all_runs(load_daemons, monkeypatch, run_count, codes):
+    """With the work of `run_count` runs as the budget, these builds stand for expensive ones."""
+    old, new, [scenario] = load_frequent_bug(load_daemons, "CONSTANT_BUG", "")
+    [form] = old.run_scenarios([encode_scenario(scenario)], ()).candidates
+    run_budget = WorkBudget(0)
+    old.simulator.run(scenario)
+    limit = run_count * (run_work := run_budget.spent)
+    monkeypatch.setattr("forkhunt.engine.local.MAX_VERIFICATION_WORK", limit)
+    budget = WorkBudget(limit)
+    result = verify_finding(old, new, Cause("", "", ("new",)), form)
+    assert result.codes == codes and budget.spent < limit + 8 * run_work
 
 
 def test_dropping_the_faulty_release_for_one_of_the_old_campaign_is_a_fix(load_daemons):

@@ -150,7 +150,12 @@ def test_fix_of_one_of_two_clients_that_avoided_a_stall_needs_a_declared_culprit
     assert verify_report(report, old, new, culprit="rust").is_fixed
 
 
-@pytest.mark.parametrize("patches", [[], ["later-timestamp"], ["other-checksum-key"], ["trap-on-old-format"]])
+def test_fix_of_a_rare_stall_beside_a_frequent_one_is_fixed_if_it_follows_the_old_run(load_builds):
+    old = load_builds("two-stalls")
+    assert verify_report(find_report(old), old, load_builds()).evidence == ["same_events"]
+
+
+@pytest.mark.parametrize("patches", [["later-timestamp"], ["other-checksum-key"], ["trap-on-old-format"]])
 def test_fix_of_a_rare_stall_beside_a_frequent_one_needs_one_closure(load_builds, patches):
     old = load_builds("two-stalls")
     verify_report(find_report(old), old, load_builds(*patches)).assert_needs_one_closure("weak_evidence")

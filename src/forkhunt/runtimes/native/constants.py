@@ -5,21 +5,20 @@ import zipfile
 from array import array
 from collections.abc import Mapping
 
-from iced_x86 import Decoder, Mnemonic, OpKind, Register
-
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.native.archive import EXECUTABLE_PATH, unpack_build
 from forkhunt.files.native.elf import parse_elf
 from forkhunt.model.build import Build
 from forkhunt.runtimes.constant_pairs import Code, Constant
 
-_IMMEDIATE_KINDS = frozenset(value for name, value in vars(OpKind).items() if name.startswith("IMMEDIATE"))
-# Without an immediate, these depend on register allocation and alignment.
-_IGNORED_MNEMONICS = frozenset((Mnemonic.MOV, Mnemonic.NOP, Mnemonic.INT3))
-
 
 def read_code(build: Build) -> Code:
     """Return the code of `build`, without addresses and frame sizes. Offsets are in its executable."""
+    from iced_x86 import Decoder, Mnemonic, OpKind, Register
+
+    immediate_kinds = {value for key, value in vars(OpKind).items() if key.startswith("IMMEDIATE")}
+    # Without an immediate, these depend on register allocation and alignment.
+    ignored_mnemonics = {Mnemonic.MOV, Mnemonic.NOP, Mnemonic.INT3}
     name = f"build {build.path}"
     content = unpack_build(split_build(build)[0], name)[EXECUTABLE_PATH]
     elf = parse_elf(content, name)
@@ -29,14 +28,14 @@ def read_code(build: Build) -> Code:
     constants: list[Constant] = []
     for start, end in elf.code_ranges:
         for instruction in (decoder := Decoder(64, content[start:end], ip=start)):
-            has_immediate = not _IMMEDIATE_KINDS.isdisjoint((instruction.op1_kind, instruction.op2_kind))
+            has_immediate = not immediate_kinds.isdisjoint((instruction.op1_kind, instruction.op2_kind))
             if has_immediate and instruction.op0_register != Register.RSP:
                 offsets = decoder.get_constant_offsets(instruction)
                 offset, size = instruction.ip + offsets.immediate_offset, offsets.immediate_size
                 value = int.from_bytes(content[offset : offset + size], "little", signed=True)
                 if size and value not in addresses:
                     constants.append(Constant(len(opcodes), value, offset, size))
-            if has_immediate or instruction.mnemonic not in _IGNORED_MNEMONICS:
+            if has_immediate or instruction.mnemonic not in ignored_mnemonics:
                 opcodes.append(instruction.mnemonic)
     return Code(opcodes, constants)
 

@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Mapping
+from typing import Final
 
 from forkhunt.model.build import Build
 from forkhunt.runtimes.constant_pairs import Code, Constant
@@ -13,6 +14,10 @@ from forkhunt.runtimes.wasm.decoder import list_instructions
 from forkhunt.runtimes.wasm.go_line_table import is_go_module
 from forkhunt.runtimes.wasm.locations import load_source_map
 from forkhunt.runtimes.wasm.rewriter import Module
+
+# An addition or subtraction of such a value mostly locates a field or a stack slot.
+_OFFSET_OPCODES: Final = (code.I32_ADD, code.I32_SUB, code.I64_ADD)
+_ALIGNED_OFFSETS: Final = range(-(1 << 16), 1 << 16, 4)
 
 
 def _find_static_addresses(module: Module) -> range:
@@ -26,7 +31,7 @@ def _find_static_addresses(module: Module) -> range:
 
 
 def read_code(build: Build) -> Code:
-    """Return the code of `build`, without possible addresses. Offsets are in its code section."""
+    """Return the code of `build`, without addresses and offsets. It is located in its code section."""
     module, source_map = Module(read_build(build)), load_source_map(build)
     section, addresses = module.sections[Section.CODE], _find_static_addresses(module)
     # Go stores the address at which a call returns: a function index from 4,096, and 16 bits of a block.
@@ -39,7 +44,9 @@ def read_code(build: Build) -> Code:
             opcode = section[offset]
             if opcode in (code.I32_CONST, code.I64_CONST):
                 reader = Reader(section, offset + 1)
-                if (value := reader.read_signed()) not in addresses and value not in return_addresses:
+                value = reader.read_signed()
+                is_offset = section[reader.offset] in _OFFSET_OPCODES and value in _ALIGNED_OFFSETS
+                if not is_offset and value not in addresses and value not in return_addresses:
                     constants.append(Constant(len(opcodes), value, offset + 1, reader.offset - offset - 1))
             if not code.LOCAL_GET <= opcode <= code.LOCAL_TEE:
                 opcodes.append(opcode)

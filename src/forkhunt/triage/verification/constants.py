@@ -1,9 +1,10 @@
 """Looks for a release that has kept the faulty code, and only gives a constant in it another value.
 
 Such a change can correct a limit, or move the bug to inputs that no run has. It counts as a correction only
-if a run shows that a further change in the same direction would be wrong.
+if runs show that a further change in the same direction would be wrong.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -44,30 +45,32 @@ class ConstantChecker:
     def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
         self._comparison, self._form = comparison, form
         self._budget = WorkBudget(tuning.MAX_CONSTANT_WORK)
-        self._mutants = [
+        mutants = (
             _Mutant(new, change, self._load_variant(new, {change: 2 * change.value - change.old_value})[1])
             for old, new in roles.list_changed_successions()
             for change in self._find_decisive_changes(old, new)
-        ]
+        )
+        # The number of runs that each must still change. One run can lack another condition of the bug.
+        self._mutants = Counter(dict.fromkeys(mutants, tuning.CONCLUSIVE_HIT_COUNT))
 
     def is_pending(self, run_count: int) -> bool:
         return bool(self._mutants)
 
     def run_scenario(self, simulator: Simulator, scenario: Scenario) -> bool:
-        count, digests = len(self._mutants), self._comparison.simulator.digests
-        expected_digest = simulator.run(scenario).trace_digest if count else None
+        digests, expected_digest = self._comparison.simulator.digests, simulator.run(scenario).trace_digest
 
-        def has_equal_run(mutant: _Mutant) -> bool:
+        def has_other_run(mutant: _Mutant) -> bool:
             # Among old builds, a successor has the name of its predecessor.
             names = [name for name, digest in simulator.digests.items() if digest == digests[mutant.name]]
             mutated = hide_runs(simulator.copy_with_runtimes(dict.fromkeys(names, mutant.runtime)))
-            return mutated.run(scenario).trace_digest == expected_digest
+            return mutated.run(scenario).trace_digest != expected_digest
 
-        self._mutants = list(filter(has_equal_run, self._mutants))
-        return len(self._mutants) < count
+        changed = Counter(filter(has_other_run, self._mutants))
+        self._mutants -= changed
+        return bool(changed)
 
     def find_untested_code(self) -> FixReason | None:
-        for name, change, _ in self._mutants[:1]:
+        for name, change, _ in self._mutants:
             location = f"{change.old_value} became {change.value}"
             return FixReason("untested_constant", (name,), (("location", location),))
         return None

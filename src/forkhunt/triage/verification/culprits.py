@@ -118,6 +118,16 @@ class Roles:
             (old, new) for old, new in self.list_successions() if new not in self._lineage.list_copies(old)
         ]
 
+    def list_kept_references(self) -> set[str]:
+        """Return the successors that are correct builds of the old run, unless there is no other successor.
+
+        Such a build cannot have hidden the bug, so it needs no evidence in the role of the culprit.
+        """
+        lineage = self._lineage
+        digests = {digest for name, digest in lineage.old_digests.items() if name not in self.culprits}
+        references = {name for name in self.successors if lineage.new_digests[name] in digests}
+        return set() if self.upgrades or references == self.successors else references
+
     def list_unchanged_builds(self) -> list[str]:
         """Return the new builds with a culprit's file and limits, unless a changed suspect can be faulty."""
         lineage = self._lineage

@@ -75,6 +75,7 @@ class Lineage:
         self.old, self.new = _read_releases(old_builds), _read_releases(new_builds)
         self.old_upgrades, self.new_upgrades = map(_list_declared_upgrades, (self.old, self.new))
         self.old_digests = {name: build.digest for name, build in old_builds.items()}
+        self.new_digests = {name: build.digest for name, build in new_builds.items()}
         # No client name has a space.
         links = (
             {release.client, f"file {release.file_digest}"}

@@ -25,35 +25,37 @@ def _list_first_times(run: ObservedRun) -> dict[int, dict[bytes, int]]:
 
 
 def _find_end(evidence: ReportEvidence | None, old: ObservedRun) -> tuple[int, int | None]:
-    """Return the time at which `old` had `evidence`, and its height if that has several values."""
+    """Return the time at which `old` had `evidence`, and for a wrong value, the first height with one."""
     old_times = _list_first_times(old)
-    height = getattr(evidence, "height", None)
-    if height is not None and len(times_ms := old_times.get(height, {})) > 1:
-        return sorted(times_ms.values())[1], height
+    if len(old_times.get(getattr(evidence, "height", 0), ())) > 1:
+        # A node that restarts can contradict itself before it disagrees with the others.
+        height = min(height for height, times_ms in old_times.items() if len(times_ms) > 1)
+        return sorted(old_times[height].values())[1], height
     last_ms = max((time_ms for times_ms in old_times.values() for time_ms in times_ms.values()), default=0)
     return getattr(evidence, "time_ms", last_ms + 1), None
 
 
 def _has_same_events(old: ObservedRun, new: ObservedRun, end_ms: int, faulty_height: int | None) -> bool:
-    """Test whether the nodes logged and finalized the same, each in the same millisecond, before `end_ms`."""
+    """Test whether `new` has all that `old` logged and finalized before `end_ms`, in the same millisecond."""
 
-    def list_events(run: ObservedRun) -> list[object]:
-        """A log line can have the faulty value, and many fixes add a write or a sync."""
+    def list_events(run: ObservedRun) -> set[object]:
+        """A log line can have the faulty value. `_find_missing_output` compares the files."""
         events = (item for item in run.result.events if item.time_ms < end_ms and not item.is_file_operation)
         values = (
             (node, height, value, time_ms)
-            for (node, height), times_ms in sorted(run.values.items())
-            for value, time_ms in sorted(times_ms.items())
+            for (node, height), times_ms in run.values.items()
+            for value, time_ms in times_ms.items()
             if time_ms < end_ms and (faulty_height is None or height < faulty_height)
         )
-        return [*(item._replace(detail="") for item in events), *values]
+        return {*(item._replace(detail="") for item in events), *values}
 
+    # A node that fails or stalls omits events before its symptom shows.
     events = list_events(old)
     if faulty_height is None:
-        return bool(events) and events == list_events(new)
+        return bool(events) and events <= list_events(new)
     # Another value, such as a block id, can be what the bug needs.
     old_values, new_values = (_list_first_times(run).get(faulty_height, {}).keys() for run in (old, new))
-    return bool(new_values) and new_values <= old_values and events == list_events(new)
+    return bool(new_values) and new_values <= old_values and events <= list_events(new)
 
 
 def _find_missing_output(old: ObservedRun, new: ObservedRun) -> int:

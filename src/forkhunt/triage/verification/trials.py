@@ -227,21 +227,24 @@ class TrialRunner:
             with suppress(InputError):
                 if check.is_pending(0):
                     check.run_scenario(cluster.simulator, cluster.scenario)
+        previous: Scenario | None = None
         for number in take_within_work(count(), tuning.MAX_TRIGGER_SEARCH_WORK):
             if not check.is_pending(number):
                 break
             random = self._create_random(Trial("search", form_index, -1 - number), simulator)
             with suppress(InputError):
-                # A corrected limit needs inputs beyond it, which no variant may have.
-                variant = (
-                    NeighborGenerator(random, simulator, parents).generate_variant()
-                    if number % 2 == 0
-                    else _generate_small_scenario(random, simulator)
-                )
-                if check.run_scenario(simulator, variant) and (
-                    problems := self._filter.check_run(simulator, variant, simulator.run(variant))
-                ):
-                    return problems
+                if previous:
+                    # The bug can need this code together with other timing.
+                    variant, previous = shift_timing(random, previous), None
+                elif number % 2 == 0:
+                    variant = NeighborGenerator(random, simulator, parents).generate_variant()
+                else:
+                    # A corrected limit needs inputs beyond it, which no variant may have.
+                    variant = _generate_small_scenario(random, simulator)
+                if check.run_scenario(simulator, variant):
+                    if problems := self._filter.check_run(simulator, variant, simulator.run(variant)):
+                        return problems
+                    previous = variant
         return []
 
     def run_trial(self, trial: Trial) -> TrialResult:
@@ -316,9 +319,12 @@ class TrialRunner:
         rule_indexes = form.hit.result.fired_rules if form.hit else ()
         missed: dict[str, list[FixReason]] = {}
         following: set[str] = set()
+        references = self.roles[trial.form_index].list_kept_references()
         for simulator, scenario, successors, old_roles in self._list_clusters(trial.form_index, hit.scenario):
             run = observe_run(
-                simulator, scenario, has_outputs=is_recorded and not following.issuperset(successors)
+                simulator,
+                scenario,
+                has_outputs=is_recorded and not (following | references).issuperset(successors),
             )
             if old_roles and form.has_problem(simulator, scenario, run.result, old_roles):
                 return TrialResult((FixReason("substitution", successors),), is_hit=True)
@@ -328,6 +334,7 @@ class TrialRunner:
                 if form.is_shown_by(simulator, scenario, hit.scenario, run.result):
                     return TrialResult((self._describe_recurrence(scenario),), is_hit=True)
             reasons = list_missed_inputs(protocol, hit, run, rule_indexes, successors)
+            successors = tuple(name for name in successors if name not in references)
             for name in successors:
                 missed[name] = min(missed.get(name, reasons), reasons, key=len)
             if (
