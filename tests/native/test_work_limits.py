@@ -95,12 +95,15 @@ def test_a_unit_has_several_costly_runs_whether_or_not_it_measures_one(tmp_path)
     assert first.statistics.scenario_count > 1
 
 
-@pytest.mark.parametrize(("startup_work", "cluster_count"), [(LIMIT, 2), (10**9, 6)])
+@pytest.mark.parametrize(
+    ("startup_work", "keys", "cluster_count"),
+    [(LIMIT, "", 2), (10**9, "", 6), (10**9, "limits.startup_seconds = 10", 2)],
+)
 def test_scenarios_share_their_cluster_if_its_start_up_is_costly(
-    tmp_path, monkeypatch, startup_work, cluster_count
+    tmp_path, monkeypatch, startup_work, keys, cluster_count
 ):
     monkeypatch.setattr(tuning, "COSTLY_STARTUP_WORK", startup_work)
-    generator = create_unit(run_daemon(tmp_path, f"start_slowly {CALL_COUNT}")).create_generator(
+    generator = create_unit(run_daemon(tmp_path, f"start_slowly {CALL_COUNT}", keys)).create_generator(
         "large", OPTIONS
     )
     scenarios = [generator.generate_scenario(3) for _ in range(6)]

@@ -6,6 +6,7 @@ from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.campaign import MIN_NODES
 from forkhunt.model.scenario_factory import create_scenario
+from forkhunt.runtimes.descriptions import has_slow_startup
 from forkhunt.runtimes.work_clock import WorkBudget
 
 # About five times what an event takes with fast builds.
@@ -21,7 +22,8 @@ def measure_builds(counter: RunCounter) -> None:
         return
     run_count = counter.counts["scenario_count"] + counter.counts["small_scenario_count"]
     # The samples would take as long as the unit.
-    if counter.compute_startup_cost() > tuning.COSTLY_STARTUP_WORK * run_count:
+    is_costly = counter.compute_startup_cost() > tuning.COSTLY_STARTUP_WORK * run_count
+    if is_costly or has_slow_startup(simulator.runtimes.values()):
         return
     for name in simulator.client_names:
         scenario = create_scenario(simulator.protocol, (name,) * MIN_NODES)

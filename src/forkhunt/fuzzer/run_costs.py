@@ -75,7 +75,11 @@ def compute_run_limit(simulator: Simulator, options: SearchOptions, scenario: Sc
 
 def has_costly_startup(simulator: Simulator, options: SearchOptions) -> bool:
     """Test whether the scenarios of a unit should share the start-up of their nodes."""
-    return _measure_run(simulator.origin, options).startup_work >= tuning.COSTLY_STARTUP_WORK
+    # The work clock counts calls, and so misses most of a start-up that computes.
+    return (
+        has_slow_startup(simulator.origin.runtimes.values())
+        or _measure_run(simulator.origin, options).startup_work >= tuning.COSTLY_STARTUP_WORK
+    )
 
 
 def compute_overrun_limit(simulator: Simulator, options: SearchOptions, *, has_report: bool) -> int:
