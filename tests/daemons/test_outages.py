@@ -18,13 +18,15 @@ def get_nodes(rule):
 
 
 @pytest.mark.parametrize(("name", "node_count", "minority_count"), [("daemon", 5, 2), ("bft-daemon", 4, 1)])
-def test_each_outage_starts_as_the_previous_minority_returns(name, node_count, minority_count):
+def test_most_outages_start_as_the_previous_minority_returns(name, node_count, minority_count):
     protocol, random = load_protocol(name), Random(0)
     scenario = create_scenario(protocol, ("a",) * node_count)
-    overlaps, rule_types = [], set()
+    overlaps, is_early, rule_types = [], [], set()
     for _ in range(50):
         rules, last_ms = generate_rotation(random, protocol, scenario, 700, [0])
         validate_scenario(add_rules(scenario, rules), protocol)
+        # The other crashes interrupt a returning node.
+        rules = [rule for rule in rules if not (isinstance(rule, Crash) and rule.at.path)]
         assert {len(get_nodes(rule)) for rule in rules} == {minority_count}
         assert rules[0].at.time_ms >= 700
         assert rules[-1].at.time_ms == last_ms
@@ -33,9 +35,11 @@ def test_each_outage_starts_as_the_previous_minority_returns(name, node_count, m
             end_ms = earlier.at.time_ms + (
                 earlier.down_ms if isinstance(earlier, Crash) else earlier.duration_ms
             )
-            assert 0 <= later.at.time_ms - end_ms <= ROUND_MS
+            assert earlier.at.time_ms < later.at.time_ms <= end_ms + ROUND_MS
+            is_early.append(later.at.time_ms < end_ms)
             overlaps.append(bool(set(get_nodes(earlier)) & set(get_nodes(later))))
     assert len(rule_types) == 4
+    assert 0 < sum(is_early) < len(is_early) / 3
     assert 0 < sum(overlaps) < len(overlaps) / 4
 
 

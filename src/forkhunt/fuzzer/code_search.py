@@ -284,7 +284,7 @@ class CodeSearch:
             lambda: faults.add_restart_cycles(requests): 3 * requests.has_requests,
             faults.add_other_crash: 2 * is_cluster,
             faults.add_interruption: 3 * is_cluster,
-            lambda: faults.add_rotation(requests): 3 * is_cluster,
+            lambda: faults.add_rotation(requests): 5 * is_cluster,
             lambda: faults.add_state_transfer(has_membership=has_membership): 2 * is_cluster,
             faults.add_quorum_change: 2 * is_cluster,
             lambda: faults.add_concurrent_requests(requests): 3 * requests.has_requests,

@@ -74,7 +74,7 @@ class DaemonGenerator:
         # Planned rounds already change the quorum.
         if random.randrange(6) < (5 if self._has_rounds else 2):
             return self._faults.add_crash()
-        if random.random() < tuning.EVEN_PROBABILITY:
+        if random.random() < 2 / 3:
             return self._faults.add_rotation(requests)
         return self._faults.add_quorum_change()
 

@@ -18,8 +18,9 @@ from forkhunt.model.scenario import Crash, Delay, Match, Nodes, Partition, Pause
 
 # `time_scale` makes an election or a round about this long.
 ROUND_MS: Final = 500
-_OUTAGE_KINDS: Final = ("both", "both", "outbound", "inbound", "crash", "stop", "pause", "delay")
+_OUTAGE_KINDS: Final = ("both", "both", "outbound", "outbound", "inbound", "crash", "stop", "pause", "delay")
 _ROTATION_LENGTHS: Final = (2, 3, 4, 6, 8)
+_ELECTION_PROBABILITY: Final = 0.25
 _MIN_HEIGHT_MS: Final = ROUND_MS // 10
 # Elections and absent nodes slow the workload by about this factor.
 _SLOWDOWN_FACTOR: Final = 2
@@ -82,28 +83,42 @@ def _create_outage(random: Random, kind: str, at: Match, nodes: Nodes, duration_
     return make_graceful(random, crash) if kind == "stop" else crash
 
 
+def _select_sync(random: Random, nodes: Sequence[int], time_ms: int, max_skip: int) -> Match:
+    """Select one of a node's next syncs, before which it has sent the most that a crash can take back."""
+    senders, skip = (random.choice(nodes),), int((max_skip + 1) ** random.random()) - 1
+    return Match(type="before_sync", senders=senders, time_ms=time_ms, skip=skip, path="*")
+
+
 def generate_rotation(
     random: Random, protocol: Protocol, scenario: Scenario, start_ms: int, absent_nodes: Sequence[int]
 ) -> tuple[list[Rule], int]:
     """Return outages of one minority after another from `start_ms` on, and when the last one starts.
 
-    Each starts as the previous minority returns, so the quorum depends on nodes that are still catching up.
-    `absent_nodes` return at `start_ms`.
+    Most start as the previous minority returns, so the quorum depends on nodes that are still catching up.
+    The others start within the election that the previous one causes. `absent_nodes` return at `start_ms`.
     """
-    kinds, rules, time_ms = random.sample(_OUTAGE_KINDS, random.randint(1, 3)), [], start_ms
-    max_duration_ms = random.choice((2, 4)) * ROUND_MS
+    kinds, rules, end_ms = random.sample(_OUTAGE_KINDS, random.randint(1, 3)), list[Rule](), start_ms
+    max_duration_ms, has_crashes = random.choice((2, 4)) * ROUND_MS, random.random() < tuning.EVEN_PROBABILITY
     for _ in range(random.choice(_ROTATION_LENGTHS)):
-        order, at = shuffle_nodes(random, range(len(scenario.clients))), Match(time_ms=time_ms)
+        order, kind = shuffle_nodes(random, range(len(scenario.clients))), random.choice(kinds)
         if random.random() >= tuning.OCCASIONAL_PROBABILITY:
             order.sort(key=lambda node: node in absent_nodes)
-        if absent_nodes and random.random() < tuning.EVEN_PROBABILITY:
+        nodes, duration_ms = (
+            take_minority(protocol, scenario, order),
+            random.randint(ROUND_MS, max_duration_ms),
+        )
+        voters = [node for node in order if node not in (*absent_nodes, *nodes)]
+        if rules and voters and random.random() < _ELECTION_PROBABILITY:
+            # The winner gets its votes, and cannot use them.
+            at, kind = _select_sync(random, voters, start_ms + ROUND_MS // 4, 4), "outbound"
+            duration_ms += end_ms - at.time_ms
+        elif absent_nodes and random.random() < tuning.USUAL_PROBABILITY:
             # A returning node writes as soon as it learns of a new term, or gets data.
-            senders, skip = (random.choice(absent_nodes),), int(16 ** random.random()) - 1
-            at = Match(type="before_sync", senders=senders, time_ms=time_ms, skip=skip, path="*")
-        elif absent_nodes:
-            at = Match(time_ms=time_ms + random.choice((0, random.randint(0, ROUND_MS))))
-        absent_nodes, start_ms = take_minority(protocol, scenario, order), at.time_ms
-        duration_ms = random.randint(ROUND_MS, max_duration_ms)
-        rules.append(_create_outage(random, random.choice(kinds), at, absent_nodes, duration_ms))
-        time_ms = start_ms + duration_ms
+            at = _select_sync(random, absent_nodes, end_ms, 16)
+            if has_crashes and at.senders and random.random() < tuning.EVEN_PROBABILITY:
+                rules.append(generate_disk_fault(random, Crash(at=at, nodes=at.senders, down_ms=1)))
+        else:
+            at = Match(time_ms=end_ms + random.choice((0, random.randint(0, ROUND_MS))))
+        rules.append(_create_outage(random, kind, at, nodes, duration_ms))
+        absent_nodes, start_ms, end_ms = nodes, at.time_ms, at.time_ms + duration_ms
     return rules, start_ms
