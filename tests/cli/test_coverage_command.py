@@ -57,7 +57,7 @@ def reports():
 
 def test_text_lists_functions_and_ranges_of_lines(reports):
     text = format_report("campaign-1", 100, reports, {})
-    assert "c-1: 20.0% of 5 lines, 50.0% of 2 functions, no longer growing" in text
+    assert "c-1: 20.0% of 5 lines, 50.0% of 2 functions, no new code in the second half" in text
     assert "    functions: undo\n    lines: 1, 4-9\n\nnative: not measured" in text
 
 

@@ -77,7 +77,7 @@ def test_printed_command_closes_the_item_for_this_and_later_releases(releases, c
     fixed = releases.run_release(**NO_EVIDENCE)
     options = ["--cluster", str(releases.cluster.directory)]
     assert run_command(["gate", fixed, *options, "--details"]) == 3
-    _, reason, next_step, *_ = capsys.readouterr().out.splitlines()
+    _, reason, _, next_step, *_ = capsys.readouterr().out.splitlines()
     assert f"the fix of {item} (alpha) is inconclusive" in reason and "2 of 20 runs" in reason
     command = shlex.split(next_step.removeprefix("    next: forkhunt "))
     assert run_command([*command, "--json"]) == 0
@@ -110,8 +110,9 @@ def test_one_command_closes_the_finding_and_the_report_of_one_cause(cluster, cap
         return sorted({item.command.partition(" --")[0] for item in reasons})
 
     assert list_commands() == [f"forkhunt findings close {item}" for item in (finding, report)]
-    monkeypatch.setattr(grouping, "link_reports", lambda *_: {report: finding})
+    monkeypatch.setattr(grouping, "get_report_links", lambda *_: {report: finding})
     assert list_commands() == [f"forkhunt findings close {finding} {report}"]
+    assert [item.same_cause_as for item in releases.get_verdict(fixed).reasons] == [None, finding]
     options = ["--campaign", fixed, "--reason", "commit 1a2b", "--cluster", str(cluster.directory)]
     assert run_command(["findings", "close", finding, "report-0", report, *options]) == 2
     assert f"'report-0' is not the id of a finding or a report; closed {finding}" in capsys.readouterr().err

@@ -42,7 +42,7 @@ def test_only_new_coverage_is_stored_and_a_reader_sees_its_own(cluster):
 
     assert cluster.admin.get_coverage(campaign).builds == {"alpha": None, "beta": None}
     record_counts = [complete_unit(create_coverage(*range(2999), clients=("alpha", "beta")))]
-    assert "coverage of alpha: 99.9% of 3,000 lines, still growing" in format_verdict(
+    assert "coverage of alpha: 99.9% of 3,000 lines, still reaching new code" in format_verdict(
         cluster.admin.get_verdict(campaign)
     )
     record_counts += [complete_unit(create_coverage(1, 2)), complete_unit(create_coverage(1, 2999))]

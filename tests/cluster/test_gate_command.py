@@ -100,7 +100,7 @@ def test_file_answers_only_for_its_own_campaign(cluster, run_gate, tmp_path, cap
         cluster.wait_until_settled(other)
         expected_lines.append(f"  {other} has these builds, but differs in: {keys}")
     assert run_gate(str(path), "--wait")[0] == 3
-    assert capsys.readouterr().out.splitlines()[2:] == expected_lines
+    assert capsys.readouterr().out.splitlines()[2:-2] == expected_lines
     cluster.admin.start_campaign(spec, builds)
     assert run_gate(str(path), "--wait")[0] == 0
 

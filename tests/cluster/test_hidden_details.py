@@ -69,17 +69,17 @@ def test_logged_output_has_ids_and_owners_and_details_only_on_request(
         return "".join(capsys.readouterr())
 
     text = get_output("gate", campaign, *files)
-    assert all(f"{item} (alpha, beta)" in text for item in cluster.list_finding_ids())
-    assert (f"{report.id} (alpha)" if has_finding else f"client_failure in alpha [{report.id}]") in text
+    assert all(f"divergence in alpha and beta [{item}]" in text for item in cluster.list_finding_ids())
+    assert (f"same cause: {report.id}" if has_finding else f"client_failure in alpha [{report.id}]") in text
     assert json.loads(get_output("gate", campaign, "--json"))["owners"][report.id] == ["alpha"]
     assert all(report.id in path.read_text() and SECRET not in path.read_text() for path in paths)
     for command in (["gate", campaign], ["campaign", "status", campaign], ["campaign", "list"]):
         assert SECRET not in get_output(*command) + get_output(*command, "--json")
 
-    assert (SECRET in get_output("gate", campaign, *files, "--details")) != has_finding
+    assert SECRET in get_output("gate", campaign, *files, "--details")
     assert all(SECRET in path.read_text() for path in paths)
     monkeypatch.setattr(sys.stdout, "isatty", lambda: True)
-    assert (SECRET in get_output("gate", campaign, *files)) != has_finding
+    assert SECRET in get_output("gate", campaign, *files)
     assert not any(SECRET in path.read_text() for path in paths)
 
 
@@ -173,4 +173,8 @@ def test_finding_that_names_no_build_is_visible_to_the_team_of_each(cluster, wor
     for client, count in (("beta", 1), ("gamma", 0)):
         issue_certificate(cluster.directory / "tls", client, "reader", client)
         reader = ClusterClient(cluster.config, client)
-        assert len(list(reader.list_findings())) == len(reader.list_reproducing_findings(campaign)) == count
+        assert (
+            len(list(reader.list_findings()))
+            == len(reader.list_findings_by_status(campaign, "reproduces"))
+            == count
+        )

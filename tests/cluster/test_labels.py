@@ -75,7 +75,7 @@ def test_every_list_and_report_shows_the_labels(cluster, worker, capsys, tmp_pat
         for output in (read_output(*command), read_output(*command, "--json")):
             assert "v2.1 | rc1" in output and "4f2a91c" in output, command
     assert json.loads(read_output("gate", campaign, "--json"))["labels"]["revisions"] == LABELS.revisions
-    assert "(`v2.1 \\| rc1`)" in markdown.read_text() and "| `4f2a91c` |" in markdown.read_text()
+    assert "(`v2.1 | rc1`)" in markdown.read_text() and "| `4f2a91c` |" in markdown.read_text()
     assert '<property name="revision.alpha" value="4f2a91c" />' in junit.read_text()
     read_output("findings", "export", finding, "--output", bundle)
     assert read_bundle(bundle).labels == LABELS

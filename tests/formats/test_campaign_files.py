@@ -156,3 +156,9 @@ def test_client_and_release_are_part_of_a_build(campaign_path):
 def test_invalid_declaration_names_its_key(campaign_path, lines, expected):
     with pytest.raises(InputError, match=expected):
         load_campaign(declare_go(campaign_path, lines))
+
+
+def test_build_in_place_of_a_campaign_file_is_named(tmp_path):
+    (path := tmp_path / "go.wasm").write_bytes(b"\0asm\1\0\0\0\n\xff")
+    with pytest.raises(InputError, match=r"is a build .* --build NAME=FILE"):
+        load_campaign(path)

@@ -33,7 +33,7 @@ def test_blocked_campaign_shows_untrusted_text_as_text(cluster, start_proxy, pag
 
     expect(page.locator("#verdict-name")).to_have_text("blocked")
     expect(page.locator("#reasons")).to_contain_text("saved findings that reproduce on these builds: 1")
-    expect(page.locator("#builds")).to_contain_text("12.5% of lines, still growing")
+    expect(page.locator("#builds")).to_contain_text("12.5% of lines, still reaching new code")
     for panel in ("#owners", "#finding-list", "#reports", "#faults"):
         expect(page.locator(panel)).to_contain_text(MARKUP)
     expect(page.locator("#finding-list tbody tr")).to_have_count(1)

@@ -41,7 +41,7 @@ def test_first_screen_says_who_has_to_fix_what(cluster, start_proxy, page):
     )
     expect(page.locator("#owners")).to_be_in_viewport(ratio=1)
     labels = [
-        re.compile(f"^{status.verdict.verdict} · alpha {status.verdict.builds['alpha'][:6]}, beta ")
+        re.compile(f"^{status.verdict.verdict} · fake · alpha {status.verdict.builds['alpha'][:6]}, beta ")
         for status in reversed(cluster.admin.list_campaigns())
     ]
     expect(page.get_by_label("Campaign").locator("option")).to_have_text(labels)

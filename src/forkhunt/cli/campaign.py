@@ -5,14 +5,17 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec import structs
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster.admin import campaigns
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.gate import is_campaign_id
 from forkhunt.cluster.admin.redaction import redact_status
 from forkhunt.cluster.admin.text import format_activity, format_campaign_line, format_progress, format_verdict
 from forkhunt.cluster.api import CampaignStatus
+from forkhunt.model.build import Build
 
 app = typer.Typer()
 
@@ -22,7 +25,9 @@ CampaignArgument = Annotated[str, typer.Argument(metavar="CAMPAIGN", help="A cam
 @app.command("start")
 @options.pass_client
 def start_campaign(
-    path: options.CampaignFileArgument,
+    campaign: Annotated[
+        str, typer.Argument(metavar="CAMPAIGN", help="A campaign file, or the id of a campaign to repeat.")
+    ],
     client: ClusterClient,
     duration: options.DurationOption = None,
     scenario_count: options.ScenariosOption = None,
@@ -33,9 +38,14 @@ def start_campaign(
     as_json: output.JsonOption = False,
 ) -> None:
     """Upload the builds, start the campaign and print its id. An equal campaign is not started twice."""
-    spec, builds = campaigns.load_spec(path, duration, scenario_count, seed, strategy, core_hours, name)
+    overrides = duration, scenario_count, seed, strategy, core_hours, name
+    if is_campaign_id(campaign):
+        spec = campaigns.override_spec(client.get_campaign(campaign).spec, *overrides)
+        builds: dict[str, Build] = {}
+    else:
+        spec, builds = campaigns.load_spec(Path(campaign), *overrides)
     status = client.start_campaign(spec, builds)
-    if status.close_reason is not None:
+    if status.close_reason is not None and not status.task_counts:
         output.print_progress("this campaign has already closed; another seed starts a new one")
     output.print_result(_select_details(status), status.id, as_json)
 
@@ -49,7 +59,7 @@ def submit_scenarios(
     as_json: output.JsonOption = False,
 ) -> None:
     """Add scenario files to a campaign, open or closed. If one is invalid, none is added."""
-    _print_status(campaigns.submit_files(client, campaign, paths), as_json)
+    _print_status(client, campaigns.submit_files(client, campaign, paths), as_json)
 
 
 @app.command("status")
@@ -61,7 +71,7 @@ def show_status(
     as_json: output.JsonOption = False,
 ) -> None:
     """Print a campaign's progress and verdict."""
-    _print_status(client.get_campaign(campaign), as_json, shows_details)
+    _print_status(client, client.get_campaign(campaign), as_json, shows_details)
 
 
 @app.command("stop")
@@ -70,7 +80,7 @@ def stop_campaign(
     campaign: CampaignArgument, client: ClusterClient, as_json: output.JsonOption = False
 ) -> None:
     """Stop issuing work. Issued work and triage still finish. After an early stop, `clean` needs a waiver."""
-    _print_status(client.stop_campaign(campaign), as_json)
+    _print_status(client, client.stop_campaign(campaign), as_json)
 
 
 @app.command("retire")
@@ -79,7 +89,7 @@ def retire_campaign(
     campaign: CampaignArgument, client: ClusterClient, as_json: output.JsonOption = False
 ) -> None:
     """Stop testing a campaign's builds against new evidence. They are no longer `clean`; `blocked` stays."""
-    _print_status(client.retire_campaign(campaign), as_json)
+    _print_status(client, client.retire_campaign(campaign), as_json)
 
 
 @app.command("revive")
@@ -88,7 +98,7 @@ def revive_campaign(
     campaign: CampaignArgument, client: ClusterClient, as_json: output.JsonOption = False
 ) -> None:
     """Test a campaign's builds against the evidence that they have missed, so that they get a verdict."""
-    _print_status(client.revive_campaign(campaign), as_json)
+    _print_status(client, client.revive_campaign(campaign), as_json)
 
 
 @app.command("list")
@@ -104,8 +114,11 @@ def _select_details(status: CampaignStatus, shows_details: bool = False) -> Camp
     return status if shows_details or sys.stdout.isatty() else redact_status(status)
 
 
-def _print_status(status: CampaignStatus, as_json: bool, shows_details: bool = False) -> None:
+def _print_status(
+    client: ClusterClient, status: CampaignStatus, as_json: bool, shows_details: bool = False
+) -> None:
     status = _select_details(status, shows_details)
+    status = structs.replace(status, verdict=options.adapt_steps(status.verdict, client.directory))
     text = "\n".join(
         [
             status.id,

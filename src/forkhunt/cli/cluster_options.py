@@ -1,6 +1,7 @@
 """The options of commands that talk to a cluster."""
 
 import inspect
+import os
 from collections.abc import Callable
 from functools import wraps
 from pathlib import Path
@@ -9,9 +10,12 @@ from typing import Annotated, Any, Final, get_args
 import typer
 
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.admin.reasons import locate_steps
+from forkhunt.cluster.api import Verdict, is_http_url
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.transport.read_tokens import get_token_path
 from forkhunt.model.campaign import MAX_SEED
+from forkhunt.model.errors import InputError
 from forkhunt.model.work import Strategy
 
 Command = Callable[..., None]
@@ -67,6 +71,15 @@ NameOption = Annotated[
 StrategyOption = Annotated[
     str | None, typer.Option("--strategy", metavar="NAME", help=f"One of {', '.join(get_args(Strategy))}.")
 ]
+
+
+def adapt_steps(verdict: Verdict, directory: Path) -> Verdict:
+    """Return `verdict` with the commands and links for a user of the cluster in `directory`."""
+    url = os.environ.get("FORKHUNT_DASHBOARD_URL")
+    if url and not is_http_url(url):
+        raise InputError(f"FORKHUNT_DASHBOARD_URL is {url!r}; expected an HTTP or HTTPS URL")
+    is_implied = directory == Path(os.environ.get("FORKHUNT_CLUSTER") or DEFAULT_DIRECTORY)
+    return locate_steps(verdict, None if is_implied else directory, url)
 
 
 def choose_identity(cluster: Cluster, identity: str | None) -> str:

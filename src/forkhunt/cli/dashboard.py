@@ -1,18 +1,18 @@
 """`forkhunt dashboard`."""
 
 import socket
-from typing import Annotated, Final
+from typing import Annotated
 
 import typer
 
 from forkhunt.cli import cluster_options as options
 from forkhunt.cli import output
 from forkhunt.cluster.admin.launcher import LOCAL_HOST, create_listener
+from forkhunt.cluster.admin.reasons import DASHBOARD_PORT
 from forkhunt.cluster.config import Cluster, Endpoint
 from forkhunt.model.errors import InputError
 
 # With one port on every machine, a link that is copied from the page works for its recipient.
-DEFAULT_PORT: Final = 7380
 
 
 def open_dashboard(
@@ -22,7 +22,7 @@ def open_dashboard(
     port: Annotated[
         int | None,
         typer.Option(
-            min=0, max=65535, help=f"The local port. 0 takes a free one. [default: {DEFAULT_PORT} if free]"
+            min=0, max=65535, help=f"The local port. 0 takes a free one. [default: {DASHBOARD_PORT} if free]"
         ),
     ] = None,
     as_json: output.JsonOption = False,
@@ -44,7 +44,7 @@ def open_dashboard(
 def _listen_on_port(port: int | None) -> socket.socket:
     if port is None:
         try:
-            return create_listener(Endpoint(LOCAL_HOST, DEFAULT_PORT))
+            return create_listener(Endpoint(LOCAL_HOST, DASHBOARD_PORT))
         except InputError as error:
             output.print_progress(f"{error}; using a free port")
     return create_listener(Endpoint(LOCAL_HOST, port or 0))

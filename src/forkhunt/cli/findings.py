@@ -34,11 +34,16 @@ ReasonOption = Annotated[str, typer.Option("--reason", help="Why. It is kept wit
 def list_findings(
     client: ClusterClient, campaign: CampaignOption = None, as_json: output.JsonOption = False
 ) -> None:
-    """List every finding that was ever saved. With --campaign, list its reports too."""
+    """List every saved finding, and the reports of --campaign or else the blocking ones of the latest."""
     findings = list(client.list_findings(campaign))
     reports = [] if campaign is None else client.list_reports(campaign)
     earlier_reports = [] if campaign is None else client.list_earlier_reports(campaign)
     lines = [*map(format_finding, findings), *map(format_report, reports)]
+    for status in client.list_latest_campaigns() if campaign is None else ():
+        if status.verdict.blocking_reports:
+            blocking = [item for item in client.list_reports(status.id) if item.forbids_clean]
+            lines += [f"blocking reports of the latest campaign, {status.id}:", *map(format_report, blocking)]
+            reports += blocking
     lines += (format_earlier_report(report) for report in earlier_reports if report.status != "fixed")
     result = {"findings": findings, "reports": reports, "earlier_reports": earlier_reports}
     output.print_result(result, "\n".join(lines) or "no findings", as_json)
@@ -120,7 +125,7 @@ def merge_findings(
     as_json: output.JsonOption = False,
 ) -> None:
     """Record that two findings have one cause. Both stay listed, and no verdict changes."""
-    _make_decision(client, "merge", finding, reason, target, as_json)
+    _make_decisions(client, "merge", [finding], reason, target, as_json)
 
 
 @app.command("split")
@@ -132,20 +137,22 @@ def split_findings(
     as_json: output.JsonOption = False,
 ) -> None:
     """Revoke a merge."""
-    _make_decision(client, "split", merge, reason, None, as_json)
+    _make_decisions(client, "split", [merge], reason, None, as_json)
 
 
 @app.command("waive")
 @options.pass_client
 def waive_reason(
-    subject: Annotated[str, typer.Argument(metavar="SUBJECT", help="The id in brackets in a verdict.")],
+    subjects: Annotated[
+        list[str], typer.Argument(metavar="SUBJECT...", help="The ids in brackets in a verdict.")
+    ],
     campaign: Annotated[str, typer.Option("--campaign", metavar="ID", help="The campaign of that verdict.")],
     reason: ReasonOption,
     client: ClusterClient,
     as_json: output.JsonOption = False,
 ) -> None:
     """Waive a reason for `incomplete`, on these builds only. A finding that reproduces cannot be waived."""
-    _make_decision(client, "waive", subject, reason, campaign, as_json)
+    _make_decisions(client, "waive", subjects, reason, campaign, as_json)
 
 
 @app.command("close")
@@ -160,14 +167,7 @@ def close_items(
     as_json: output.JsonOption = False,
 ) -> None:
     """Accept an inconclusive fix, for this and all later releases. If the bug returns, it blocks again."""
-    closures, errors = [], []
-    for item in dict.fromkeys(items):
-        try:
-            closures.append(_request_decision(client, "close", item, reason, campaign))
-        except RequestError as error:
-            errors.append(str(error))
-    if errors:
-        raise InputError("; ".join([*errors, *(f"closed {closure.subject}" for closure in closures)]))
+    closures = _request_decisions(client, "close", items, reason, campaign)
     output.print_result({"closures": closures}, "\n".join(map(_format_decision, closures)), as_json)
 
 
@@ -183,7 +183,7 @@ def declare_culprit(
     as_json: output.JsonOption = False,
 ) -> None:
     """Declare or correct which build is at fault. Its fix is then tested again on all other builds."""
-    _make_decision(client, "blame", item, reason, culprit, as_json)
+    _make_decisions(client, "blame", [item], reason, culprit, as_json)
 
 
 @app.command("link")
@@ -197,14 +197,14 @@ def link_ticket(
     as_json: output.JsonOption = False,
 ) -> None:
     """Link a finding or a report to its ticket, in place of any earlier one."""
-    _make_decision(client, "link", item, "its ticket", url.strip(), as_json)
+    _make_decisions(client, "link", [item], "its ticket", url.strip(), as_json)
 
 
 @app.command("unlink")
 @options.pass_client
 def unlink_ticket(item: ItemArgument, client: ClusterClient, as_json: output.JsonOption = False) -> None:
     """Remove the ticket of a finding or a report."""
-    _make_decision(client, "link", item, "no ticket", None, as_json)
+    _make_decisions(client, "link", [item], "no ticket", None, as_json)
 
 
 def _show_report(client: ClusterClient, report_id: str, as_json: bool) -> None:
@@ -223,23 +223,33 @@ def _format_builds(build_set: BuildSet, labels: Labels) -> list[str]:
     return [f"campaign: {labels.name}", *lines] if labels.name else lines
 
 
-def _request_decision(
-    client: ClusterClient, action: DecisionAction, subject: str, reason: str, target: str | None
-) -> Decision:
-    request = DecisionRequest(f"{action}-{secrets.token_hex(8)}", action, subject, reason, target)
-    return client.make_decision(request)
+def _request_decisions(
+    client: ClusterClient, action: DecisionAction, subjects: list[str], reason: str, target: str | None
+) -> list[Decision]:
+    """Decide on each of `subjects`. If any is refused, the error also names those that were saved."""
+    decisions, errors = [], []
+    for subject in dict.fromkeys(subjects):
+        request = DecisionRequest(f"{action}-{secrets.token_hex(8)}", action, subject, reason, target)
+        try:
+            decisions.append(client.make_decision(request))
+        except RequestError as error:
+            errors.append(str(error))
+    if errors:
+        raise InputError("; ".join([*errors, *(f"{action}d {item.subject}" for item in decisions)]))
+    return decisions
 
 
-def _make_decision(
+def _make_decisions(
     client: ClusterClient,
     action: DecisionAction,
-    subject: str,
+    subjects: list[str],
     reason: str,
     target: str | None,
     as_json: bool,
 ) -> None:
-    decision = _request_decision(client, action, subject, reason, target)
-    output.print_result(decision, _format_decision(decision), as_json)
+    decisions = _request_decisions(client, action, subjects, reason, target)
+    result = {"decisions": decisions} if len(subjects) > 1 else decisions[0]
+    output.print_result(result, "\n".join(map(_format_decision, decisions)), as_json)
 
 
 def _format_decision(decision: Decision) -> str:

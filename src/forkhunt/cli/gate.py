@@ -2,6 +2,7 @@
 
 import math
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -12,7 +13,7 @@ from forkhunt.cli import output
 from forkhunt.cli.report_files import truncate_reports
 from forkhunt.cluster.admin.gate import query_verdict
 from forkhunt.cluster.admin.redaction import redact_verdict
-from forkhunt.cluster.admin.text import add_cluster_option, format_verdict
+from forkhunt.cluster.admin.text import format_verdict
 from forkhunt.cluster.api import EXIT_CODES
 from forkhunt.model.campaign import parse_duration
 
@@ -50,9 +51,8 @@ def query_gate(
         markdown_path,
         output.print_progress,
         writes_details=shows_details,
+        locate_steps=partial(options.adapt_steps, directory=directory),
     )
-    if directory != options.DEFAULT_DIRECTORY:
-        verdict = add_cluster_option(verdict, directory)
     if not (shows_details or sys.stdout.isatty()):
         verdict = redact_verdict(verdict)
     output.print_result(verdict, format_verdict(verdict), as_json)

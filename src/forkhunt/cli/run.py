@@ -23,7 +23,6 @@ from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.local_run import CampaignResult, run_campaign
 from forkhunt.cluster.admin.redaction import redact_finding, redact_report, redact_status
 from forkhunt.cluster.admin.text import (
-    add_cluster_option,
     format_finding,
     format_progress,
     format_report,
@@ -88,11 +87,10 @@ def run_campaign_file(
         text = format_summary(result, shutil.get_terminal_size())
     else:
         text = format_result(result if shows_details else redact_result(result))
-    if any(reason.command for reason in result.status.verdict.reasons):
+    # The bundles are all that a team needs for a finding.
+    if result.status.verdict.verdict == "incomplete":
         command = shlex.join(["forkhunt", "cluster", "up", "--cluster", str(directory)])
-        output.print_progress(
-            f"`forkhunt findings` needs the cluster, which has stopped. Start it with: {command}"
-        )
+        output.print_progress(f"The next steps need the cluster, which has stopped. Start it with: {command}")
     output.print_result(describe_result(result), text, as_json)
     raise typer.Exit(EXIT_CODES[result.status.verdict.verdict])
 
@@ -122,7 +120,7 @@ def run_with_progress(
     printer = ProgressPrinter(shows_details=shows_details)
     with show_progress_bar() if sys.stderr.isatty() else nullcontext(printer.print_status) as report_progress:
         result = run_campaign(spec, builds, directory, job_count, report_progress, engine)
-    verdict = add_cluster_option(result.status.verdict, directory)
+    verdict = options.adapt_steps(result.status.verdict, directory)
     return result._replace(status=structs.replace(result.status, verdict=verdict))
 
 
@@ -210,4 +208,6 @@ def format_result(result: CampaignResult) -> str:
                     f"({format_report_title(report.kind, report.client)})"
                     for report in others
                 ]
-    return "\n".join([*lines, "", f"verdict: {format_verdict(result.status.verdict, lists_items=False)}"])
+    verdict = result.status.verdict
+    text = format_verdict(verdict, lists_items=False, lists_steps=verdict.verdict != "blocked")
+    return "\n".join([*lines, "", f"verdict: {text}"])

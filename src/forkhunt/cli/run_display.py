@@ -7,7 +7,6 @@ from datetime import timedelta
 from os import terminal_size
 from typing import Final
 
-from msgspec import structs
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TaskProgressColumn, TextColumn
 from rich.table import Column
@@ -84,8 +83,7 @@ def format_summary(result: CampaignResult, size: terminal_size) -> str:
     head = [*format_totals(result), ""]
     tail = [f"Not listed: {other_count:,} ({fixed_count:,} fixed); --json has all."] * bool(other_count)
     # The first command is printed whole, as the last line.
-    reasons = [structs.replace(reason, command=None) for reason in verdict.reasons]
-    verdict_text = format_verdict(structs.replace(verdict, reasons=reasons), lists_items=False)
+    verdict_text = format_verdict(verdict, lists_items=False, lists_steps=False)
     tail += [
         "",
         *_limit_lines(f"verdict: {verdict_text}".split("\n"), _MAX_VERDICT_LINES),

@@ -128,7 +128,9 @@ class Reason(Struct):
     """One reason why the verdict is not `clean`. An admin can waive it if it has a `subject`.
 
     If `message` can describe a bug, `summary` has only its ids, clients and counts. `item` is the finding or
-    report that it concerns, `clients` are the suspects, and `command` is an admin's next step.
+    report that it concerns, and `clients` are the suspects. `same_cause_as` is the `item` of another reason
+    with the same cause. In a verdict, `owner` has to do `action`, starting with `command`, unless an admin
+    runs `waiver_command`. `link` is the view in the dashboard.
     """
 
     code: str
@@ -138,6 +140,11 @@ class Reason(Struct):
     item: str | None = None
     clients: tuple[str, ...] = ()
     command: str | None = None
+    owner: str | None = None
+    action: str | None = None
+    waiver_command: str | None = None
+    link: str | None = None
+    same_cause_as: str | None = None
 
 
 class Decision(Struct, frozen=True, omit_defaults=True):
@@ -268,6 +275,8 @@ class Verdict(Struct):
     # Neither affects the verdict. `changes` is by client name, and lacks those of a protocol's first release.
     search: SearchSummary | None = None
     changes: dict[str, CodeChanges] = {}
+    # If `blocked`: a reason for each id in `findings` and `blocking_reports`.
+    blockers: list[Reason] = []
 
 
 class CampaignStatus(Struct):

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -45,6 +46,7 @@ def load_campaign(
     `validates_protocol` loads the protocol's plug-in, which can take a second. `needs_distinct_builds`
     refuses two names for one digest.
     """
+    _reject_build(path)
     with open_document(path, MAX_CAMPAIGN_SIZE) as document:
         campaign = convert_campaign(document)
         builds = {}
@@ -69,6 +71,15 @@ def load_campaign(
         if validates_protocol or any(build.daemon for build in campaign.builds.values()):
             _validate_templates(campaign, _load_named_protocol(campaign.protocol))
         return campaign, builds
+
+
+def _reject_build(path: Path) -> None:
+    # A pipe can be read only once.
+    if path.is_file():
+        with suppress(OSError), path.open("rb") as file:
+            if file.read(4) in RUNTIMES_BY_MAGIC_NUMBER:
+                advice = "`replay` takes one build as --build NAME=FILE"
+                raise InputError(f"{path} is a build or a bundle, not a campaign file; {advice}")
 
 
 def _load_source(source: BuildFile, directory: Path) -> Build:

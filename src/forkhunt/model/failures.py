@@ -15,6 +15,10 @@ _IDENTIFIER: Final = re.compile(r"[A-Za-z_]\w*")
 _TOP_DIRECTORY: Final = re.compile(r" \((/?[^/()]+)/")
 # A function with a reserved name, such as a sanitizer's, has no bug of its own.
 _FILE_WITHOUT_LINE: Final = re.compile(r"^  at (?!__).*\.[a-z]{1,4}\)$")
+# Each caller of a daemon's failing code prepends its own context. A runtime error has no such chain.
+_INNERMOST_ERROR: Final = re.compile(
+    r": (?:logged a failure|exited with status \d+: panic): (?!.*runtime error)(?:.*: )?(.+)"
+)
 _FRAME_PREFIX: Final = "  at "
 _LOG_PREFIX: Final = "log: "
 # Two bugs can fail in one helper function, but outer frames differ between occurrences of one bug.
@@ -31,6 +35,11 @@ def mask_values(text: str) -> str:
 def get_failure_label(message: str) -> str:
     """Return the first line of `message`, with N in place of each hash or key. A label stays as it is."""
     return _HASH.sub("N", message.partition("\n")[0])
+
+
+def find_innermost_error(report_key: str) -> str | None:
+    """Return the error at the end of the chain in the key of a daemon's failure."""
+    return match[1] if (match := _INNERMOST_ERROR.search(report_key)) else None
 
 
 def _list_frames(message: str) -> list[str]:

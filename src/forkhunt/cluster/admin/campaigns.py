@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import get_args
 
-import msgspec
+from msgspec import structs
 
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.export import open_exporter
@@ -38,6 +38,36 @@ def load_spec(
     name: str | None = None,
 ) -> tuple[CampaignSpec, dict[str, Build]]:
     """Return the campaign at `path` and its builds. Any limit or `name` replaces that of the file."""
+    campaign, builds = load_campaign(path, needs_distinct_builds=True)
+    spec = CampaignSpec(
+        create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds),
+        campaign.duration_s,
+        campaign.scenarios,
+        campaign.seed,
+        campaign.search,
+        campaign.gate,
+        campaign.core_hours,
+        campaign.labels,
+    )
+    spec = override_spec(spec, duration, scenario_count, seed, strategy, core_hours, name)
+    if any(
+        build.daemon and (build.daemon.requests or build.daemon.membership or build.daemon.messages)
+        for build in campaign.builds.values()
+    ):
+        _try_requests(path, campaign, builds)
+    return spec, builds
+
+
+def override_spec(
+    spec: CampaignSpec,
+    duration: str | None,
+    scenario_count: int | None,
+    seed: int | None,
+    strategy: str | None,
+    core_hours: float | None,
+    name: str | None,
+) -> CampaignSpec:
+    """Return `spec` with the options of a command that are not None. One limit replaces any other."""
     if duration is not None and scenario_count is not None:
         raise InputError("give either --duration or --scenarios, not both")
     if core_hours is not None and (duration, scenario_count) != (None, None):
@@ -46,31 +76,19 @@ def load_spec(
         raise InputError(
             f"--core-hours {core_hours:g} is out of range: expected over 0, up to {MAX_CORE_HOURS:g}"
         )
-    campaign, builds = load_campaign(path, needs_distinct_builds=True)
-    search = campaign.search
     if strategy is not None:
         if strategy.lower() not in get_args(Strategy):
             raise InputError(
                 f"unknown strategy {strategy!r}: expected one of {', '.join(get_args(Strategy))}"
             )
-        search = msgspec.structs.replace(search, strategy=strategy.lower())
-    duration_s = None if duration is None else parse_duration(duration)
-    if (duration_s, scenario_count, core_hours) == (None, None, None):
-        duration_s, scenario_count, core_hours = campaign.duration_s, campaign.scenarios, campaign.core_hours
-    build_set = create_build_set(campaign.protocol, load_protocol(campaign.protocol).version, builds)
-    if any(
-        build.daemon and (build.daemon.requests or build.daemon.membership or build.daemon.messages)
-        for build in campaign.builds.values()
-    ):
-        _try_requests(path, campaign, builds)
-    seed = campaign.seed if seed is None else seed
-    labels = msgspec.structs.replace(
-        campaign.labels, name=normalize_label(name, ("--name",)) or campaign.name
-    )
-    spec = CampaignSpec(
-        build_set, duration_s, scenario_count, seed, search, campaign.gate, core_hours, labels
-    )
-    return spec, builds
+        spec = structs.replace(spec, search=structs.replace(spec.search, strategy=strategy.lower()))
+    if (duration, scenario_count, core_hours) != (None, None, None):
+        duration_s = None if duration is None else parse_duration(duration)
+        spec = structs.replace(
+            spec, duration_s=duration_s, scenario_limit=scenario_count, core_hours=core_hours
+        )
+    labels = structs.replace(spec.labels, name=normalize_label(name, ("--name",)) or spec.labels.name)
+    return structs.replace(spec, seed=spec.seed if seed is None else seed, labels=labels)
 
 
 def _try_requests(path: Path, campaign: Campaign, builds: Mapping[str, Build]) -> None:

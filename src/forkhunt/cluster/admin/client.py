@@ -52,6 +52,7 @@ class ClusterClient:
 
     def __init__(self, cluster: Cluster, identity: str, token_path: Path | None = None):
         tls = cluster.create_tls_context(identity)
+        self.directory = cluster.directory
         self._tokens = TokenStore(token_path)
         self._coordinators = [ConnectionPool(tls, address, "coordinator") for address in cluster.coordinators]
         self._caller = HedgedCaller(self._coordinators)
@@ -83,6 +84,11 @@ class ClusterClient:
             if (before := page.previous) is None:
                 return campaigns
 
+    def list_latest_campaigns(self) -> list[api.CampaignStatus]:
+        """Return the last campaign of each protocol that has one on the last page."""
+        page = self._get(f"/v1/campaigns?limit={CAMPAIGN_PAGE_LENGTH}", api.CampaignList)
+        return list({status.spec.build_set.protocol: status for status in page.campaigns}.values())
+
     def list_findings(self, campaign: str | None = None) -> Iterator[api.Finding]:
         """Yield every finding. With a `campaign`, each has its status on that campaign's builds."""
         after: str | None = ""
@@ -91,9 +97,9 @@ class ClusterClient:
             yield from page.findings
             after = page.next
 
-    def list_reproducing_findings(self, campaign: str) -> list[api.Finding]:
-        """Return the first 100 findings that reproduce on the builds of a campaign."""
-        path = f"/v1/campaigns/{_quote(campaign)}/findings?status=reproduces"
+    def list_findings_by_status(self, campaign: str, status: api.FindingStatus) -> list[api.Finding]:
+        """Return the first 100 findings that have `status` on the builds of a campaign."""
+        path = f"/v1/campaigns/{_quote(campaign)}/findings?status={status}"
         return self._get(path, api.FindingGroups).findings
 
     def get_finding(

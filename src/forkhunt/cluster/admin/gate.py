@@ -1,5 +1,6 @@
 """Asks for a verdict, waits for it, and writes its reports. Slow imports are deferred to their use."""
 
+import shlex
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,6 +10,7 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.cluster import next_steps
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.admin.text import format_progress, format_verdict
 from forkhunt.cluster.api import CampaignSpec, CampaignStatus, Reason, Verdict
@@ -32,17 +34,20 @@ def query_verdict(
     report_progress: Callable[[str], None],
     *,
     writes_details: bool = False,
+    locate_steps: Callable[[Verdict], Verdict] = lambda verdict: verdict,
 ) -> Verdict:
     """Return the verdict of `campaign`, an id or a file, after waiting up to `timeout_s` for a final one.
 
     CI systems publish the report files, so those describe bugs only with `writes_details`.
+    `locate_steps` adapts the commands and links to the caller's cluster.
     """
     has_reports = junit_path or markdown_path
     query = _create_query(client, campaign, needs_status=bool(timeout_s or has_reports))
     reply = _wait_for_reply(query, timeout_s, report_progress) if timeout_s else _send_query(query)
+    verdict = locate_steps(_get_verdict(reply))
     if has_reports:
-        _write_reports(client, reply, junit_path, markdown_path, writes_details)
-    return _get_verdict(reply)
+        _write_reports(client, reply, verdict, junit_path, markdown_path, writes_details)
+    return verdict
 
 
 def find_campaign(client: ClusterClient, campaign: str) -> CampaignStatus:
@@ -78,7 +83,9 @@ def _send_query(query: Callable[[], Reply]) -> Reply:
     try:
         return query()
     except UnavailableError as error:
-        return Verdict("unavailable", reasons=[Reason("unavailable", str(error))])
+        return Verdict(
+            "unavailable", reasons=[next_steps.CHECK_CLUSTER.add_to(Reason("unavailable", str(error)))]
+        )
 
 
 def _wait_for_reply(
@@ -113,6 +120,7 @@ def _withhold_clean(reply: Reply) -> Reply:
     if isinstance(reply, Verdict) or reply.verdict.verdict != "clean":
         return reply
     reason = Reason("work", "unfinished triage on other builds can still change the verdict")
+    reason = next_steps.create_wait_step(reply.id).add_to(reason)
     verdict = structs.replace(reply.verdict, verdict="incomplete", reasons=[reason])
     return structs.replace(reply, verdict=verdict)
 
@@ -120,19 +128,21 @@ def _withhold_clean(reply: Reply) -> Reply:
 def _write_reports(
     client: ClusterClient,
     reply: Reply,
+    verdict: Verdict,
     junit_path: Path | None,
     markdown_path: Path | None,
     writes_details: bool,
 ) -> None:
     from forkhunt.cluster.admin.gate_reports import GateReport, format_junit, format_markdown
 
-    report = GateReport(_get_verdict(reply))
+    report = GateReport(verdict)
     if isinstance(reply, CampaignStatus):
         report = report._replace(status=reply)
         # An outage after the verdict costs only the details.
         with suppress(UnavailableError):
             if reply.verdict.verdict == "blocked":
-                report = report._replace(findings=client.list_reproducing_findings(reply.id))
+                report = report._replace(findings=client.list_findings_by_status(reply.id, "reproduces"))
+            report = report._replace(fixed_findings=client.list_findings_by_status(reply.id, "fixed"))
             reports = sorted(client.list_reports(reply.id), key=lambda item: not item.forbids_clean)
             report = report._replace(reports=reports[:MAX_LISTED_REPORTS])
     report = report if writes_details else report.redact_details()
@@ -177,6 +187,10 @@ def _create_file_query(client: ClusterClient, path: Path, accepts_related: bool)
         for status in related[-MAX_LISTED_CAMPAIGNS:]:
             differences = ", ".join(_list_differences(status.spec, expected))
             reasons.append(Reason("open", f"{status.id} has these builds, but differs in: {differences}"))
+        command = shlex.join(["forkhunt", "campaign", "start", str(path)])
+        reasons = list(
+            map(next_steps.NextStep(next_steps.ADMIN, "start the campaign", command).add_to, reasons)
+        )
         digests = {name: build.digest for name, build in builds.items()}
         return Verdict("incomplete", builds=digests, reasons=reasons, labels=campaign.labels)
 

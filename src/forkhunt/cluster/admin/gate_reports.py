@@ -6,12 +6,12 @@ from typing import Final, NamedTuple
 from xml.etree import ElementTree
 
 from forkhunt.cluster.admin.evidence_text import format_changes, format_search
+from forkhunt.cluster.admin.reasons import CauseGroup, format_reason, format_step, group_causes
 from forkhunt.cluster.admin.redaction import redact_finding, redact_report, redact_verdict
 from forkhunt.cluster.admin.text import (
     format_coverage,
     format_finding,
     format_progress,
-    format_reason,
     format_verdict,
     list_notices,
 )
@@ -29,18 +29,20 @@ class GateReport(NamedTuple):
     status: CampaignStatus | None = None
     findings: Sequence[Finding] = ()
     reports: Sequence[ReportSummary] = ()
+    fixed_findings: Sequence[Finding] = ()
 
     def redact_details(self) -> "GateReport":
         """Return this report without any description of a bug."""
         return self._replace(
             verdict=redact_verdict(self.verdict),
             findings=list(map(redact_finding, self.findings)),
+            fixed_findings=list(map(redact_finding, self.fixed_findings)),
             reports=list(map(redact_report, self.reports)),
         )
 
 
 def format_junit(report: GateReport) -> str:
-    """Return a suite in which the case `verdict` passes only for `clean`, and each finding fails."""
+    """Return a suite in which the case `verdict` passes only for `clean`, and findings fail, one a cause."""
     verdict = report.verdict
     suite = ElementTree.Element("testsuite", name=verdict.campaign or "forkhunt")
     properties = ElementTree.SubElement(suite, "properties")
@@ -59,11 +61,21 @@ def format_junit(report: GateReport) -> str:
     # CI systems count a skipped case as a pass, so a missing verdict is an error.
     result = {"clean": None, "blocked": "failure"}.get(verdict.verdict, "error")
     add_case("gate", "verdict", result, verdict.verdict, format_verdict(verdict))
-    for finding in report.findings:
-        add_case("findings", finding.id, "failure", finding.summary, format_finding(finding))
-    for item in report.reports:
+    reasons = [*verdict.reasons, *verdict.blockers]
+    steps = {group.reason.item: format_step(group) for group in group_causes(reasons)}
+    repeated_ids = {reason.item for reason in reasons if reason.same_cause_as}
+    for finding in (item for item in report.findings if item.id not in repeated_ids):
+        details = "\n".join([format_finding(finding), *steps.get(finding.id, ())])
+        add_case("findings", finding.id, "failure", finding.summary, details)
+    for item in (item for item in report.reports if item.id not in repeated_ids):
         message = f"{format_report_title(item.kind, item.client)}: a report, not a finding"
-        add_case(f"reports.{item.kind}", item.id, "skipped", message, item.message)
+        add_case(
+            f"reports.{item.kind}",
+            item.id,
+            "skipped",
+            message,
+            "\n".join([item.message, *steps.get(item.id, ())]),
+        )
     for waiver in verdict.waivers:
         add_case(
             "waivers", escape_text(waiver.subject), "skipped", f"waived by {waiver.actor}", waiver.reason
@@ -87,13 +99,10 @@ def format_markdown(report: GateReport) -> str:
     verdict, status = report.verdict, report.status
     blocks = [f"# Release gate: {verdict.verdict}"]
     if status:
-        name = f" ({_format_cell(verdict.labels.name)})" if verdict.labels.name else ""
+        name = f" ({_format_code(verdict.labels.name)})" if verdict.labels.name else ""
         blocks.append(f"Campaign `{status.id}`{name}, {format_progress(status)}.")
-    blocks += _format_table(
-        "Reasons",
-        ["Reason", "Next step"],
-        ([format_reason(item), item.command or ""] for item in verdict.reasons),
-    )
+    if groups := group_causes(verdict.blockers or verdict.reasons):
+        blocks += ["## Who must do what", "\n".join(map(_format_cause, groups))]
     blocks += _format_table(
         f"Divergences ({len(report.findings):,} of {verdict.finding_count:,})",
         ["Finding", "Clients", "Summary", "Height", "Hits", "Minimized atoms"],
@@ -110,14 +119,18 @@ def format_markdown(report: GateReport) -> str:
         ),
     )
     blocking_reports = [item for item in report.reports if item.forbids_clean]
-    blocks += _format_table("Blocking reports", _REPORT_COLUMNS, map(_list_report_cells, blocking_reports))
+    blocks += _format_table(
+        "Fixed findings",
+        ["Finding", "Clients", "Summary"],
+        ([item.id, ", ".join(item.clients), item.summary] for item in report.fixed_findings),
+    )
     if verdict.tickets:
         # `is_http_url` admits no character that ends an automatic link.
         blocks += ["## Tickets", "\n".join(f"- `{item}`: <{url}>" for item, url in verdict.tickets.items())]
     other_reports = [item for item in report.reports if not item.forbids_clean]
     other_count = sum(verdict.report_counts.values()) - len(blocking_reports)
     blocks += _format_table(
-        f"Other reports ({len(other_reports):,} of {other_count:,})",
+        f"Reports that do not block ({len(other_reports):,} of {other_count:,})",
         _REPORT_COLUMNS,
         map(_list_report_cells, other_reports),
     )
@@ -162,6 +175,20 @@ def format_markdown(report: GateReport) -> str:
     return "\n\n".join(blocks) + "\n"
 
 
+def _format_cause(group: CauseGroup) -> str:
+    """Return a list item. Actions are fixed texts, and `is_http_url` admits nothing that ends a link."""
+    reason = group.reason
+    values = {
+        "Same cause": _format_code(group.format_items()),
+        "Owner": reason.owner and f"{_format_code(reason.owner)}, to {reason.action}",
+        "Next": _format_code(reason.command or ""),
+        "Or waive": _format_code(reason.waiver_command or ""),
+        "Link": reason.link and f"<{reason.link}>",
+    }
+    lines = (f"  - {label}: {value}" for label, value in values.items() if value)
+    return "\n".join([f"- {_format_code(format_reason(reason))}", *lines])
+
+
 def _list_report_cells(report: ReportSummary) -> list[str]:
     return [report.id, report.kind, report.client or " or ".join(report.suspects), report.message]
 
@@ -173,11 +200,15 @@ def _format_table(title: str, columns: Sequence[str], rows: Iterable[Sequence[st
 
 
 def _format_cell(value: str | int) -> str:
-    """Text becomes a code span: backslash escapes would not stop automatic links and mentions."""
     if isinstance(value, int):
         return f"{value:,}"
     # Renderers disagree on whether a pipe after an escaped backslash ends the cell.
-    text = " ".join(escape_text(value).split()).replace("\\|", "\\ |").replace("|", "\\|")
+    return _format_code(value).replace("\\|", "\\ |").replace("|", "\\|")
+
+
+def _format_code(value: str) -> str:
+    """Text becomes a code span: backslash escapes would not stop automatic links and mentions."""
+    text = " ".join(escape_text(value).split())
     fence = "`" * (1 + max(map(len, _BACKTICKS.findall(text)), default=0))
     padding = " " if "`" in text else ""
     return f"{fence}{padding}{text}{padding}{fence}" if text else ""

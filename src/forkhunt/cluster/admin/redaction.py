@@ -22,6 +22,7 @@ def redact_verdict(verdict: Verdict) -> Verdict:
     return structs.replace(
         verdict,
         reasons=list(map(redact_reason, verdict.reasons)),
+        blockers=list(map(redact_reason, verdict.blockers)),
         waivers=list(map(_redact_decision, verdict.waivers)),
         closures=list(map(_redact_decision, verdict.closures)),
     )

@@ -1,43 +1,21 @@
 """Verdicts, campaigns and findings as text."""
 
-import shlex
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 from msgspec import structs
 
 from forkhunt.cluster.admin.evidence_text import list_evidence_lines
+from forkhunt.cluster.admin.reasons import format_reasons
 from forkhunt.cluster.api import (
     CampaignStatus,
     CoverageSummary,
     Decision,
     EarlierReport,
     Finding,
-    Reason,
     ReportSummary,
     Verdict,
     format_report_title,
 )
-
-
-def format_reason(reason: Reason) -> str:
-    """Return the message of `reason`, and in brackets the subject to waive."""
-    return reason.message + (f" [{reason.subject}]" if reason.subject else "")
-
-
-def add_cluster_option(verdict: Verdict, directory: Path) -> Verdict:
-    """Return `verdict` with commands that reach the cluster in `directory`."""
-    option = f" --cluster {shlex.quote(str(directory))}"
-    reasons = [
-        structs.replace(item, command=item.command and item.command + option) for item in verdict.reasons
-    ]
-    return structs.replace(verdict, reasons=reasons)
-
-
-def format_item(verdict: Verdict, item_id: str) -> str:
-    """Return the id of a finding or a blocking report of `verdict`, with its suspects."""
-    owners = verdict.owners.get(item_id)
-    return f"{item_id} ({', '.join(owners)})" if owners else item_id
 
 
 def format_closure(closure: Decision) -> str:
@@ -87,23 +65,20 @@ def format_coverage(summary: CoverageSummary) -> str:
         for unit, (executed, total) in counts.items()
         if total
     ]
-    return ", ".join([*shares, "still growing" if summary.is_growing else "no longer growing"])
+    return ", ".join(
+        [*shares, "still reaching new code" if summary.is_growing else "no new code in the second half"]
+    )
 
 
-def format_verdict(verdict: Verdict, *, lists_items: bool = True) -> str:
+def format_verdict(verdict: Verdict, *, lists_items: bool = True, lists_steps: bool = True) -> str:
     """Return the verdict's name on the first line, and what lies behind it on the others.
 
-    `lists_items` adds the ids and owners of the findings and blocking reports, and the counts of all reports.
+    `lists_items` adds the blockers and the counts of all reports, and `lists_steps` who must do what.
     """
     lines: list[str] = [verdict.verdict]
     lines += [f"  campaign: {text}" for text in [verdict.labels.format_text()] if text]
-    for reason in verdict.reasons:
-        lines += [f"  {format_reason(reason)}", *[f"    next: {reason.command}"] * bool(reason.command)]
+    lines += format_reasons(verdict, lists_blockers=lists_items, lists_steps=lists_steps)
     if lists_items:
-        lines += [f"  {format_item(verdict, finding)}" for finding in verdict.findings]
-        # In an `incomplete` verdict, each of these is a reason.
-        if verdict.verdict == "blocked":
-            lines += [f"  {format_item(verdict, report)}" for report in verdict.blocking_reports]
         lines += [f"  {kind} reports: {count}" for kind, count in sorted(verdict.report_counts.items())]
     lines += [f"  ticket of {item}: {url}" for item, url in verdict.tickets.items()]
     lines += [f"  {line}" for line in list_evidence_lines(verdict) if verdict.verdict != "blocked"]

@@ -54,7 +54,7 @@ function createFindingRow(finding, merged = []) {
     ),
     formatCount(finding.height),
     formatCount(finding.campaign_hit_count),
-    `${formatCount(finding.atom_count)} → ${formatCount(finding.minimized_atom_count)}`,
+    `${formatCount(finding.atom_count)} → ${formatCount(finding.minimized_atom_count)} atoms`,
   ];
 }
 
@@ -67,7 +67,7 @@ export function renderFindings(groups, campaign) {
     const count = counts.get(client)?.[status];
     return count ? createLink({ client, status, page: 1 }, createBadge(status, formatCount(count))) : createElement("span.muted", "0");
   };
-  setChildren("findings-scope", readerClient ? `your certificate shows only those of ${readerClient}` : "by suspected client, from any campaign on these builds");
+  setChildren("findings-scope", readerClient ? `your certificate shows only those of ${readerClient}` : "clients finalized different values; by suspected client");
   const countRows = clients.map((client) => [createElement("b", client), ...STATUSES.map((status) => createCount(client, status))]);
   setChildren("finding-counts", createTable(["Client", ...STATUSES], countRows, 1));
 
@@ -80,7 +80,7 @@ export function renderFindings(groups, campaign) {
   getElement("previous-page").disabled = start === 0;
   getElement("next-page").disabled = end >= matchCount;
   const rows = findings.map((finding) => createFindingRow(finding, groups.merged[finding.id]));
-  const table = createTable(["Status", "Clients", "Finding", "Height", "Hits", "Atoms"], rows, 3);
+  const table = createTable(["Status", "Clients", "Finding", "Height", "Hits", "Minimized"], rows, 3);
   setChildren("finding-list", findings.length ? table : createElement("p.empty", "No findings."));
 }
 
@@ -100,7 +100,7 @@ function createIdleBadge(counts, unverifiedReports, campaign) {
 function createOwnerCard(client, counts, findings, reports, unverifiedReports, campaign) {
   const findingCount = counts.reproduces ?? 0;
   const shownReports = reports.slice(0, Math.max(1, MAX_BLOCKERS_PER_CLIENT - findings.length));
-  const inconclusiveItems = campaign.verdict.reasons.filter(({ code, item, clients }) => code === "inconclusive" && item && clients.includes(client));
+  const inconclusiveItems = campaign.verdict.reasons.filter(({ code, item, clients, same_cause_as: root }) => code === "inconclusive" && item && !root && clients.includes(client));
   // An item with several suspects can be another client's bug.
   const sharedCount = reports.filter((report) => listSuspects(report)?.length > 1).length + findings.filter((finding) => finding.is_tie).length;
   const ownCount = findingCount + reports.length - sharedCount;
@@ -114,7 +114,7 @@ function createOwnerCard(client, counts, findings, reports, unverifiedReports, c
     createElement("h3", client, ...(badges.length ? badges : [createIdleBadge(counts, unverifiedReports, campaign)])),
     ...findings.map((finding) => createElement("div.message", ...createFindingLink(finding))),
     ...shownReports.map((report) => createElement("div.message.clamped", createBadge(report.kind), formatLabel(report), createReportLink(report))),
-    ...inconclusiveItems.slice(0, MAX_BLOCKERS_PER_CLIENT).map(({ item }) => createElement("div.message", createBadge("inconclusive"), " ", createLink({ item }, item))),
+    ...inconclusiveItems.slice(0, MAX_BLOCKERS_PER_CLIENT).map(({ item, owner }) => createElement("div.message", createBadge("inconclusive"), " ", createLink({ item }, `the fix of ${item} waits for ${owner}`))),
     createMoreLink(findingCount - findings.length, "finding", { client, status: "reproduces", page: 1 }, "findings"),
     createMoreLink(reports.length - shownReports.length, "report", { client, page: 1 }, "reports"),
   );
@@ -131,5 +131,8 @@ export async function updateOwners(fetchPart, groups, { reports, earlier_reports
     const unverified = earlierReports.filter(({ status, clients }) => ["pending", "inconclusive"].includes(status) && clients.includes(client));
     return createOwnerCard(client, counts.get(client) ?? {}, findings, blocking.filter((report) => listOwners(report).includes(client)), unverified, campaign);
   });
-  setChildren("owners", createElement("h2", "Who has to fix what"), createElement("div.owners", ...(await Promise.all(cards))));
+  const all = await Promise.all(cards);
+  const idle = all.filter((card) => card.childElementCount === 1);
+  const createRow = (selector, row) => (row.length ? createElement(selector, ...row) : "");
+  setChildren("owners", createElement("h2", "Who has to fix what"), createRow("div.owners", all.filter((card) => !idle.includes(card))), createRow("div.owners.idle", idle));
 }

@@ -4,6 +4,7 @@ import { fetchJson, fetchResponse, resolvePath, summarizeError } from "./api.js"
 import { createBadge, createElement, createTable, createTicketLink, getElement, setChildren } from "./dom.js";
 import { formatCount, formatLabels, formatLocation, formatQuantity } from "./format.js";
 import { createReportRow, getGateEffect } from "./reports.js";
+import { createStep } from "./steps.js";
 import { createLink } from "./view.js";
 
 const hasProxy = location.protocol === "http:";
@@ -134,11 +135,14 @@ export async function updateItem(requestedId, campaign, signal) {
   const summary = reports.find((report) => report.id === id);
   const { status, is_tie: isTie } = detail.finding ?? earlier ?? {};
   // If the runs contradict a fix, the verdict gives another next step than a closure.
-  const nextStep = campaign.verdict.reasons.find((reason) => reason.item === id)?.command;
+  const reason = [...campaign.verdict.reasons, ...campaign.verdict.blockers].find(({ item }) => item === id);
+  const nextStep = reason?.command;
   const offersClosure = status === "inconclusive" && (!nextStep || /^forkhunt findings close /.test(nextStep));
   const commands = {
     "Export": `forkhunt findings export ${id}${detail.occurrences?.length > 1 ? ` --campaign ${campaign.id}` : ""}`,
     "Replay": replay,
+    "Debug": `forkhunt debug ${id}.bundle`,
+    "Find the commit": `forkhunt bisect ${id}.bundle --client NAME --good REV --bad REV --command COMMAND`,
     "Test a fix": `${replay} --builds campaign.toml`,
     ...(offersClosure ? { "Close (admin)": nextStep ?? `forkhunt findings close ${id} --campaign ${campaign.id} --reason TEXT` } : {}),
     ...(isTie || (earlier?.clients ?? summary?.suspects)?.length > 1 ? { "Name the culprit (admin)": `forkhunt findings blame ${id} BUILD --reason TEXT` } : {}),
@@ -151,6 +155,7 @@ export async function updateItem(requestedId, campaign, signal) {
   setChildren(
     "item-summary",
     ...(isReport ? describeReport(detail, summary, earlier, campaign.verdict) : describeFinding(detail, campaign.verdict)),
+    reason ? createStep(reason) : "",
     labels ? createElement("p.muted", `Found in ${labels}`) : "",
     ...(symptomRows.length ? [createElement("h2", "Reports with this cause"), ...symptomRows] : []),
     createElement("dl.commands", ...commandRows),

@@ -61,21 +61,16 @@ function createBarList(entries, emptyMessage) {
 }
 
 export function renderFaults({ spec, statistics }) {
-  const faults = Object.entries(statistics.fired_counts ?? {})
-    .filter(([action]) => action !== "submit")
-    .sort((first, second) => second[1] - first[1]);
+  const sortCounts = (counts = {}) => Object.entries(counts).sort((first, second) => second[1] - first[1]);
+  const createColumn = (title, ...list) => createElement("div", createElement("h2", title), createBarList(...list));
   const compared = new Map(Object.entries(statistics.compared_counts ?? {}));
   const sizes = Object.entries(statistics.node_count_histogram ?? {}).map(([size, count]) => [`${size} nodes`, count]);
   setChildren(
     "faults",
-    createElement("h2", "Faults that fired"),
-    createBarList(faults, "No fault has fired."),
-    createElement("h2", "Faults that did not fire"),
-    createBarList(Object.entries(statistics.unfired_counts ?? {}), "None."),
-    createElement("h2", "Heights compared with another build"),
-    createBarList(Object.keys(spec.build_set.builds).map((client) => [client, compared.get(client) ?? 0])),
-    createElement("h2", "Scenarios by size"),
-    createBarList(sizes, "No scenario has finished."),
+    createColumn("Faults that fired", sortCounts(statistics.fired_counts).filter(([action]) => action !== "submit"), "No fault has fired."),
+    createColumn("Faults that did not fire", sortCounts(statistics.unfired_counts), "None."),
+    createColumn("Heights compared with another build", Object.keys(spec.build_set.builds).map((client) => [client, compared.get(client) ?? 0])),
+    createColumn("Scenarios by size", sizes, "No scenario has finished."),
   );
 }
 

@@ -75,7 +75,7 @@ export function renderReports({ reports: allReports, earlier_reports: earlierRep
   const counts = Object.entries(OCCURRENCE_LABELS).map(([counter, label]) => [label, formatCount(campaign.statistics[counter])]);
   setChildren(
     "reports",
-    createElement("h2", "Other reports ", createElement("span", `${client ? `of ${client}, ` : ""}on these builds, from any campaign`)),
+    createElement("h2", "Reports ", createElement("span", `${client ? `of ${client}, ` : ""}on these builds, from any campaign`)),
     rows.length ? createElement(client ? "div.scroll" : "div.scroll.limited", ...rows) : createElement("p.empty", "No reports."),
     reports.length > listed.length ? createElement("p.muted", `The first ${listed.length} of ${formatCount(reports.length)}.`) : "",
     ...(earlierRows.length ? [createElement("h2", "Reports of other builds ", createElement("span", "not shown to be fixed on these")), createElement("div.scroll.limited", ...earlierRows)] : []),

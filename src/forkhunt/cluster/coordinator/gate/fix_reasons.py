@@ -9,6 +9,7 @@ from forkhunt.cluster.coordinator.gate import fixes, grouping, legacy_waivers
 from forkhunt.cluster.coordinator.gate.reports import is_report_applicable, list_culprits
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.next_steps import ADMIN, NextStep, add_waiver_step, format_teams
 from forkhunt.cluster.records import FixCheck
 from forkhunt.model.fix_messages import format_fix_reason
 
@@ -103,15 +104,15 @@ def find_inconclusive_fixes(
         title = f"the fix of {item}{owners} is inconclusive"
         counts = format_counts(checks)
         summaries = dict.fromkeys(_SUMMARIES.get(code, code) for code, _ in codes)
-        yield Reason(
+        reason = Reason(
             "inconclusive",
             f"{title}: {'; '.join(describe_checks(checks))}; {counts}",
             subject,
             summary=f"{title}: {'; '.join(summaries)}; {counts}",
             item=item,
             clients=clients,
-            command=commands.get(item) or _format_other_command(campaign, item, subject, checks),
         )
+        yield _add_next_step(reason, campaign.id, _collect_codes(checks), commands.get(item))
 
 
 def _collect_codes(checks: Iterable[FixCheck]) -> set[str]:
@@ -126,7 +127,7 @@ def _format_closure_commands(
     items = sorted(item for item in open_checks if other_codes.isdisjoint(_collect_codes(open_checks[item])))
     links: dict[str, str] = {}
     for origin in sorted({check.origin for item in items for check in open_checks[item]}):
-        links |= grouping.link_reports(state, state.builds[origin])
+        links |= grouping.get_report_links(state, state.builds[origin])
     groups = defaultdict(list)
     for item in items:
         groups[grouping.list_merge_chain(state, links.get(item, item))[-1]].append(item)
@@ -137,13 +138,21 @@ def _format_closure_commands(
     }
 
 
-def _format_other_command(campaign: CampaignState, item: str, subject: str, checks: list[FixCheck]) -> str:
-    if "unverified_successor" in (codes := _collect_codes(checks)):
+def _add_next_step(reason: Reason, campaign: str, codes: set[str], closure_command: str | None) -> Reason:
+    item, teams = reason.item, format_teams(reason.clients, "or")
+    if closure_command:
+        action = "ask the client's team whether this release has the fix, then close the item"
+        return NextStep(ADMIN, action, closure_command).add_to(reason)
+    if "unverified_successor" in codes:
         # An item that reproduces cannot be closed.
-        return f"forkhunt findings waive {subject} --campaign {campaign.id} --reason TEXT"
+        return add_waiver_step(reason, campaign, "ask the client's team whether the new build has the fix")
     if codes & _CONTRADICTING_CODES:
-        return f"forkhunt findings export {item}"
-    return f"forkhunt findings blame {item} BUILD --reason TEXT"
+        action = "replay the bundle on the new build, in which the bug probably remains"
+        step = NextStep(teams, action, f"forkhunt findings export {item}")
+    else:
+        action = "name the build that was at fault, or replace it if it is still among these"
+        step = NextStep(ADMIN, action, f"forkhunt findings blame {item} BUILD --reason TEXT")
+    return add_waiver_step(step.add_to(reason), campaign)
 
 
 def find_closure_obstacle(checks: Iterable[FixCheck]) -> str | None:

@@ -1,15 +1,15 @@
 """The release gate. It ignores merges, and gives `clean` only with no finding and no blocking reason."""
 
 import heapq
-import math
 from collections import ChainMap
 from collections.abc import Iterator, Mapping
 from itertools import groupby, islice
 from typing import Final
 
-from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id, format_report_title
-from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.gate import evidence, fix_reasons, fixes
+from forkhunt.cluster import next_steps
+from forkhunt.cluster.api import Decision, Reason, Verdict, compute_id
+from forkhunt.cluster.coordinator.gate import blockers, evidence, fix_reasons, fixes
+from forkhunt.cluster.coordinator.gate.campaign_reasons import describe_retirement, find_campaign_reasons
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import (
     count_reports,
@@ -18,18 +18,19 @@ from forkhunt.cluster.coordinator.gate.reports import (
     list_culprits,
 )
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.coordinator.state import regression_set, reruns, retirement
-from forkhunt.cluster.coordinator.state.decision_records import SYSTEM_ACTOR
+from forkhunt.cluster.coordinator.state import regression_set, reruns
 from forkhunt.cluster.coordinator.state.state import (
-    FIRED_FAULTS_KEY,
     BuildState,
     CampaignState,
     CoordinatorState,
 )
 from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, MinimizeTask, RecheckTask
-from forkhunt.model.upgrades import format_upgrade
 
 MAX_LISTED_ITEMS: Final = 100
+_REPLAY_CONDITION: Final = "rule out a nondeterministic build and a faulty worker"
+_UNTESTED_HITS_CONDITION: Final = (
+    "decide whether the search of this campaign is long enough to replace those hits"
+)
 
 
 async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id: str) -> Verdict:
@@ -91,13 +92,18 @@ def evaluate_gate(state: CoordinatorState, campaign: CampaignState) -> Verdict:
     )
     verdict.owners = _find_owners(state, campaign, verdict)
     if saved:
-        verdict.reasons = [Reason("finding", f"saved findings that reproduce on these builds: {len(saved)}")]
+        verdict.blockers = list(blockers.list_blockers(state, campaign, verdict))
+        reason = Reason("finding", f"saved findings that reproduce on these builds: {len(saved)}")
+        verdict.reasons = [next_steps.create_findings_step(campaign.id, verdict.blockers).add_to(reason)]
     else:
         reasons = (
             reason for reason in find_blocking_reasons(state, campaign) if reason.subject not in waivers
         )
         verdict.reasons = list(islice(_sort_reasons(reasons), MAX_LISTED_ITEMS))
         verdict.verdict = "incomplete" if verdict.reasons else "clean"
+    blockers.link_causes(state, campaign, verdict.blockers or verdict.reasons)
+    for reason in (*verdict.reasons, *verdict.blockers):
+        reason.link = f"#{campaign.id}" + (f"?item={reason.item}" if reason.item else "")
     items = *verdict.owners, *(reason.item for reason in verdict.reasons), *(key.subject for key in closures)
     verdict.tickets = {item: url for item in items if item and (url := state.get_ticket(item))}
     return verdict
@@ -157,104 +163,49 @@ def _sort_reasons(reasons: Iterator[Reason]) -> Iterator[Reason]:
 def find_blocking_reasons(state: CoordinatorState, campaign: CampaignState) -> Iterator[Reason]:
     """Yield everything that forbids `clean` besides saved findings, whether it is waived or not."""
     if state.builds[campaign.build_set].is_retired:
-        yield _describe_retirement(state, campaign)
+        yield describe_retirement(state, campaign)
         return
-    if campaign.close_reason is None:
-        yield Reason("open", "the campaign has not finished; it advances only while it has workers")
-    yield from _find_early_close(campaign)
-    if message := campaign.spec.build_set.describe_repeated_build():
-        yield Reason("repeated_build", message)
-    yield from _find_unmet_minimums(campaign)
+    yield from find_campaign_reasons(campaign)
     for restore in state.restores.values():
         message = "the cluster was restored from a backup; whatever was saved after that backup is lost"
         if not restore.created_at:
             message = "two or more storage disks were empty, old or corrupt at once; saved data may be lost"
-        yield Reason("restored", message, restore.id)
+        condition = "start the campaigns that were lost again"
+        yield next_steps.add_waiver_step(Reason("restored", message, restore.id), campaign.id, condition)
     all_builds = sorted(state.get_equivalent_builds(campaign.build_set), key=lambda item: item.id)
     waivers = _collect_waivers(state, all_builds)
     for builds in all_builds:
-        yield from _find_unfinished_work(state, builds)
-        yield from _find_dropped_hits(state, builds)
-        yield from _find_unresolved_divergences(builds)
+        yield from _find_unfinished_work(state, campaign, builds)
+        for reason in _find_dropped_hits(state, builds):
+            yield next_steps.add_waiver_step(reason, campaign.id, _UNTESTED_HITS_CONDITION)
+        yield from _find_unresolved_divergences(campaign, builds)
         yield from fix_reasons.find_inconclusive_fixes(state, campaign, builds, waivers)
     yield from find_later_campaigns(state, campaign)
-    yield from _find_omitted_hits(state, all_builds)
-    yield from _find_unminimized_reports(state, state.builds[campaign.build_set])
-    yield from _find_unsaved_divergences(state, state.builds[campaign.build_set])
-    for report, client, is_blocking, message, suspects in find_reports(state, campaign):
-        if is_blocking:
-            title, first_line = format_report_title(report.kind, client), message.partition("\n")[0]
-            clients = (client,) if client else suspects
-            summary = format_report_title(report.kind, " or ".join(clients))
-            command = f"forkhunt findings show {report.id}"
-            yield Reason("report", f"{title}: {first_line}", report.id, summary, report.id, clients, command)
-    yield from find_unexplained_occurrences(state, campaign)
+    for reason in _find_omitted_hits(state, all_builds):
+        yield next_steps.add_waiver_step(reason, campaign.id, _UNTESTED_HITS_CONDITION)
+    yield from map(
+        next_steps.create_wait_step(campaign.id).add_to,
+        _find_unminimized_reports(state, state.builds[campaign.build_set]),
+    )
+    for reason in _find_unsaved_divergences(state, state.builds[campaign.build_set]):
+        yield next_steps.add_waiver_step(reason, campaign.id, "check that these builds fix those problems")
+    yield from (
+        blockers.describe_report(campaign, item) for item in find_reports(state, campaign) if item.is_blocking
+    )
+    for reason in find_unexplained_occurrences(state, campaign):
+        yield next_steps.add_waiver_step(reason, campaign.id, "check that the waived bugs explain them")
 
 
-def _describe_retirement(state: CoordinatorState, campaign: CampaignState) -> Reason:
-    """It has no subject: a waiver would give a `clean` that no later evidence could revoke."""
-    if retirement.is_pruned(state, state.builds[campaign.build_set].digest_key):
-        return Reason("retired", "these builds were retired and then pruned, so they get no more tests")
-    is_automatic = retirement.get_retirement(state, state.builds[campaign.build_set]).actor == SYSTEM_ACTOR
-    cause = "later releases have followed them" if is_automatic else "an admin has retired them"
-    message = f"these builds are no longer tested against new evidence, because {cause}"
-    return Reason("retired", message, command=f"forkhunt campaign revive {campaign.id}")
-
-
-def _find_early_close(campaign: CampaignState) -> Iterator[Reason]:
-    spec = campaign.spec
-    if campaign.close_reason is None:
-        return
-    is_early = campaign.is_below_limit()
-    if campaign.close_reason == "duration":
-        missing_s = math.ceil(campaign.compute_missing_work_s())
-        progress = f"other work had used up its duration; core-seconds of search missing: {missing_s:,}"
-    elif spec.duration_s is not None:
-        progress = f"{campaign.elapsed_s:,.0f} of {spec.duration_s:,.10g} s"
-    elif spec.core_hours is not None:
-        progress = f"{campaign.search_cpu_seconds / 3600:,.4g} of {spec.core_hours:,.10g} core-hours"
-    elif spec.scenario_limit is not None:
-        progress = f"{campaign.explored_count:,} of {spec.scenario_limit:,} scenarios"
-    else:
-        is_early = campaign.close_reason != "stopped"
-        progress = f"{campaign.explored_count:,} scenarios"
-    if is_early:
-        events = {"stopped": "was stopped", "failures": "was closed by failed units"}
-        event = events.get(campaign.close_reason, "was closed")
-        subject = compute_id("stop", campaign.id, campaign.close_reason)
-        yield Reason("stopped", f"the campaign {event} after {progress}", subject)
-
-
-def _find_unmet_minimums(campaign: CampaignState) -> Iterator[Reason]:
-    statistics, gate, repeated = campaign.statistics, campaign.spec.gate, campaign.repeated_counts
-    fired_count = sum(statistics.get_fault_counts().values()) - repeated.get(FIRED_FAULTS_KEY, 0)
-    counts = {
-        "unique scenarios": (statistics.unique_scenario_count, gate.min_unique_scenarios),
-        "faults that fired": (fired_count, gate.min_fired_faults),
-    }
-    for name in campaign.spec.build_set.builds:
-        description = f"heights at which {name} was compared with another build"
-        compared_count = statistics.compared_counts.get(name, 0) - repeated.get(name, 0)
-        counts[description] = (compared_count, gate.min_compared_heights)
-    for upgrade in (format_upgrade(pair) for pair in campaign.spec.search.upgrades if pair[0] != pair[1]):
-        counts[f"runs with an upgrade from {upgrade}"] = (statistics.upgrade_counts.get(upgrade, 0), 1)
-    for description, (count, minimum) in counts.items():
-        if count < minimum:
-            yield Reason("minimum", f"{description}: {count}, below the minimum of {minimum}")
-    unfired_count, scenario_count = statistics.unfired_scenario_count, statistics.scenario_count
-    if gate.min_fired_faults and unfired_count > tuning.MAX_UNFIRED_SCENARIO_SHARE * scenario_count:
-        yield Reason(
-            "minimum", f"scenarios in which none of the faults fired: {unfired_count} of {scenario_count}"
-        )
-
-
-def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
+def _find_unfinished_work(
+    state: CoordinatorState, campaign: CampaignState, builds: BuildState
+) -> Iterator[Reason]:
+    wait = next_steps.create_wait_step(campaign.id)
     for kind, count in reruns.count_tasks(state, builds).items():
-        yield Reason("work", f"unfinished {kind} tasks: {count}")
+        yield wait.add_to(Reason("work", f"unfinished {kind} tasks: {count}"))
     if builds.pending_occurrences:
         quarantined = {getattr(task, "occurrence", None) for task in builds.quarantined.values()}
         if count := len(builds.pending_occurrences.keys() - quarantined):
-            yield Reason("work", f"divergences that await confirmation: {count}")
+            yield wait.add_to(Reason("work", f"divergences that await confirmation: {count}"))
     if builds.incomplete_reruns:
         subject = compute_id("rejected", builds.id, sorted(builds.incomplete_reruns))
         message = (
@@ -262,7 +213,10 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
             "or `upgrades` does not say between which builds to run their upgrade"
         )
         detail = f"scenarios are unchecked, such as one with this error: {builds.rejection}"
-        yield Reason("rejected", detail if builds.rejection else message, subject, summary=message)
+        reason = Reason("rejected", detail if builds.rejection else message, subject, summary=message)
+        yield next_steps.add_waiver_step(
+            reason, campaign.id, "check that the plug-in and `upgrades` are right"
+        )
     for task_id, task in builds.quarantined.items():
         failures = builds.failures[task_id]
         summary = f"task {task_id} failed {len(failures)} times"
@@ -270,7 +224,10 @@ def _find_unfinished_work(state: CoordinatorState, builds: BuildState) -> Iterat
         # A recheck can grow, and a waiver must not cover the scenarios that are added later.
         if isinstance(task, RecheckTask):
             subject += f"-{sum(map(len, state.reproductions[task.item].values()))}"
-        yield Reason("quarantined", f"{summary}: {failures[-1].failure.message}", subject, summary)
+        reason = Reason("quarantined", f"{summary}: {failures[-1].failure.message}", subject, summary)
+        is_build_error = failures[-1].failure.is_build_error
+        step = next_steps.REPLACE_BUILDS if is_build_error else next_steps.create_retry_step(campaign.id)
+        yield next_steps.add_waiver_step(step.add_to(reason), campaign.id)
 
 
 def _find_unminimized_reports(state: CoordinatorState, builds: BuildState) -> Iterator[Reason]:
@@ -290,7 +247,9 @@ def _find_unsaved_divergences(state: CoordinatorState, builds: BuildState) -> It
         if origin.digest_key != builds.digest_key and (subjects := _list_unsaved_subjects(state, origin)):
             campaign = min(item.id for item in state.campaign_index.list_campaigns(origin.id))
             message = f"problems of {campaign} whose triage failed, so that no fix is tested: {len(subjects)}"
-            yield Reason("unsaved", message, compute_id("unsaved", subjects))
+            reason = Reason("unsaved", message, compute_id("unsaved", subjects))
+            has_failed_task = not origin.quarantined.keys().isdisjoint(subjects)
+            yield next_steps.create_retry_step(campaign).add_to(reason) if has_failed_task else reason
 
 
 def _list_unsaved_subjects(state: CoordinatorState, builds: BuildState) -> list[str]:
@@ -340,10 +299,18 @@ def _find_dropped_hits(state: CoordinatorState, builds: BuildState) -> Iterator[
             yield Reason("dropped_hits", message, compute_id("dropped", origin.id, count))
 
 
-def _find_unresolved_divergences(builds: BuildState) -> Iterator[Reason]:
+def _find_unresolved_divergences(campaign: CampaignState, builds: BuildState) -> Iterator[Reason]:
     for task_id, message in builds.unreproduced.items():
         summary = "a divergence did not reproduce"
-        yield Reason("unreproduced", f"{summary}: {message}", task_id, summary)
+        reason = Reason("unreproduced", f"{summary}: {message}", task_id, summary)
+        yield next_steps.add_waiver_step(reason, campaign.id, _REPLAY_CONDITION)
+    has_triage = (
+        builds.get_tasks(AnalyzeTask) or builds.get_tasks(ConfirmTask) or builds.find_confirmed_occurrences()
+    )
     for finding, count in builds.hits.items():
         message = f"divergences attributed to {finding}, which has not passed its replays: {count}"
-        yield Reason("unconfirmed", message, _compute_hits_subject(builds, finding))
+        reason = Reason("unconfirmed", message, _compute_hits_subject(builds, finding))
+        if has_triage:
+            yield next_steps.create_wait_step(campaign.id).add_to(reason)
+        else:
+            yield next_steps.add_waiver_step(reason, campaign.id, _REPLAY_CONDITION)

@@ -144,6 +144,16 @@ def _list_features(cause: Cause) -> set[object]:
     return {*switches, *((cause.clients, symptom) for symptom in symptoms)}
 
 
+def get_report_links(state: CoordinatorState, builds: BuildState) -> dict[str, str]:
+    """Return `link_reports` through the cache, which a new report clears."""
+    key = "links", builds.id
+    decision_count, causes, links = state.report_cache.get(key, (None, None, {}))
+    if (decision_count, causes) != (len(state.decisions), builds.causes):
+        links = link_reports(state, builds)
+        state.report_cache[key] = len(state.decisions), dict(builds.causes), links
+    return links  # type: ignore[no-any-return]
+
+
 def link_reports(state: CoordinatorState, builds: BuildState) -> dict[str, str]:
     """Return, by report id, the finding or other report that has the same cause, or else can have it.
 

@@ -10,6 +10,7 @@ from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.regression_set import count_required_scenarios
 from forkhunt.cluster.coordinator.state.retirement import list_campaigns
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
+from forkhunt.cluster.next_steps import ADMIN, NextStep
 from forkhunt.cluster.tasks import HIT_KINDS
 
 
@@ -37,7 +38,10 @@ def find_later_campaigns(state: CoordinatorState, campaign: CampaignState) -> It
                 f"these builds were clean, and now wait for the end of {later.id}, which is finding "
                 "scenarios that they must pass; an admin's revival judges them on its scenarios so far"
             )
-            yield Reason("work", message, command=f"forkhunt campaign revive {campaign.id}")
+            action = f"wait for {later.id}, or revive these builds"
+            yield NextStep(ADMIN, action, f"forkhunt campaign revive {campaign.id}").add_to(
+                Reason("work", message)
+            )
 
 
 def _list_unfinished_campaigns(state: CoordinatorState, builds: BuildState) -> Iterator[CampaignState]:

@@ -4,11 +4,13 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.cluster import next_steps
 from forkhunt.cluster.api import Decision, Reason, Verdict, is_report_id
 from forkhunt.cluster.check_api import CheckItem, CheckStatus
 from forkhunt.cluster.coordinator.gate.reports import list_culprits
 from forkhunt.cluster.coordinator.state.rechecks import get_declared_culprit
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.next_steps import NextStep
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
 from forkhunt.cluster.transport.serving import Identity
 from forkhunt.model.campaign import CLIENT_NAME
@@ -85,9 +87,24 @@ def restrict_verdict(state: CoordinatorState, verdict: Verdict, client: str | No
     if client is None:
         return verdict
     owners = {item: names for item, names in verdict.owners.items() if is_item_visible(state, item, client)}
+    campaign = verdict.campaign or ""
+    blockers = [
+        _restrict_reason(state, item, campaign, client) for item in verdict.blockers if item.item in owners
+    ]
+    reasons = [_restrict_reason(state, reason, campaign, client) for reason in verdict.reasons]
+    if verdict.verdict == "blocked":
+        reasons = list(map(next_steps.create_findings_step(campaign, blockers).add_to, reasons))
+        if len(blockers) < len(verdict.blockers):
+            step = NextStep(
+                next_steps.OTHER_TEAMS,
+                "fix them; their own readers see the details",
+                f"forkhunt gate {campaign}",
+            )
+            blockers.append(step.add_to(Reason("finding", "bugs of other clients", link=f"#{campaign}")))
     return structs.replace(
         verdict,
-        reasons=[_restrict_reason(state, reason, client) for reason in verdict.reasons],
+        reasons=reasons,
+        blockers=blockers,
         findings=[item for item in verdict.findings if item in owners],
         blocking_reports=[item for item in verdict.blocking_reports if item in owners],
         owners=owners,
@@ -123,10 +140,29 @@ def restrict_check(status: CheckStatus, identity: Identity) -> CheckStatus:
     return structs.replace(status, items=list(map(restrict_item, status.items)), reasons=reasons)
 
 
-def _restrict_reason(state: CoordinatorState, reason: Reason, client: str) -> Reason:
+def _restrict_reason(state: CoordinatorState, reason: Reason, campaign: str, client: str) -> Reason:
     if reason.item and reason.summary and is_item_visible(state, reason.item, client):
-        return Reason(reason.code, reason.summary, item=reason.item, clients=reason.clients)
-    return Reason(reason.code, RESTRICTED_MESSAGE) if reason.subject else reason
+        target = reason.same_cause_as
+        target = target if target and is_item_visible(state, target, client) else None
+        words = (reason.command or "").split()
+        hidden = {
+            word
+            for word in words
+            if word.startswith(("finding-", "report-")) and not is_item_visible(state, word, client)
+        }
+        return structs.replace(
+            reason,
+            command=" ".join(word for word in words if word not in hidden),
+            message=reason.summary,
+            subject=None,
+            summary=None,
+            waiver_command=None,
+            same_cause_as=target,
+        )
+    if not reason.subject:
+        return reason
+    step = NextStep(next_steps.ADMIN, "read the whole verdict", f"forkhunt gate {campaign} --details")
+    return step.add_to(Reason(reason.code, RESTRICTED_MESSAGE, link=f"#{campaign}"))
 
 
 def _restrict_decision(state: CoordinatorState, decision: Decision, client: str) -> Decision:

@@ -19,7 +19,7 @@ from forkhunt.cluster.api import (
     Verdict,
 )
 from forkhunt.cluster.coordinator.gate import evidence, fix_reasons, fixes
-from forkhunt.cluster.coordinator.gate.grouping import get_merge_target, link_reports
+from forkhunt.cluster.coordinator.gate.grouping import get_merge_target, get_report_links
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import find_reports, list_culprits
 from forkhunt.cluster.coordinator.http import access
@@ -233,7 +233,7 @@ def _summarize_reports(
     state: CoordinatorState, campaign: CampaignState
 ) -> Iterator[tuple[ReportAdded, ReportSummary]]:
     builds = state.builds[campaign.build_set]
-    links, waivers = link_reports(state, builds), state.waivers.get(builds.digest_key, {})
+    links, waivers = get_report_links(state, builds), state.waivers.get(builds.digest_key, {})
     for report, name, is_blocking, message, suspects in find_reports(state, campaign):
         form = builds.report_forms.get(report.id)
         locations = form.cause.locations if form and form.cause else ()
