@@ -67,6 +67,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Coverage of native builds, by breakpoints](decisions/breakpoints.md) |
 | 2027-01-10 | [Edited messages at a daemon's send function](decisions/message-edits.md) |
 | 2027-01-10 | [Events are records, and a cursor is a causal frontier](decisions/events.md) |
+| 2027-01-10 | [Every blocker has an owner and a next step](decisions/owners-and-next-steps.md) |
 | 2027-01-10 | [Fewer round trips: Go's monitor thread, empty polls and long reads](decisions/go-monitor.md) |
 | 2027-01-10 | [Graceful stops, membership and logins for described daemons](decisions/operator-actions.md) |
 | 2027-01-10 | [Images, bisection, the debugger and regression tests](decisions/from-an-image-to-a-debugger.md) |

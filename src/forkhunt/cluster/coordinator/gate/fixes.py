@@ -7,13 +7,17 @@ uses an accepted key only if the builds also contain the change in code on which
 
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
+from itertools import islice
+from typing import Final, NamedTuple
 
 from forkhunt.cluster.api import Decision, FindingStatus, is_report_id
 from forkhunt.cluster.coordinator.state import rechecks
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import FixCheck, ReportAdded
 from forkhunt.model.fixes import CodeChange
+
+# A closure that comes after the test of a release covers that test only from this many latest build sets.
+_MAX_OPEN_SOURCE_COUNT: Final = 16
 
 
 class FixAssessment(NamedTuple):
@@ -40,10 +44,11 @@ def list_earlier_changes(state: CoordinatorState, builds: BuildState, item: str)
     """Return the changes on which a fix of `item` is accepted for `builds`, or can be by a later closure."""
     activity = state.get_activity()
     checks: defaultdict[str, list[FixCheck]] = defaultdict(list)
+    latest = reversed(activity.get_evidence(builds).active.values())
     sources = {
         *state.fixes.verified_keys.get(item, ()),
         *(state.decisions[key].target or "" for key in state.fixes.closure_keys.get(item, ())),
-        *(other.digest_key for other in activity.get_evidence(builds).active.values()),
+        *(other.digest_key for other in islice(latest, _MAX_OPEN_SOURCE_COUNT)),
     }
     for source in sources:
         for other in activity.by_digest_key[source]:
