@@ -24,9 +24,9 @@ directories = ["/data"]
 _COMPILE = '"$PYTHON" -m ziglang cc -O1 -g "$SOURCE" -o "$OUTPUT" -target x86_64-linux-musl'
 
 
-def load_simulator(directory: Path) -> Simulator:
+def load_simulator(directory: Path, daemon_keys: str = "") -> Simulator:
     (directory / "build").write_bytes(pack_executable(build_program(PROGRAMS / "two_bugs.c", _COMPILE)))
-    (directory / "campaign.toml").write_text(_CAMPAIGN)
+    (directory / "campaign.toml").write_text(_CAMPAIGN + daemon_keys)
     return create_simulator(load_protocol("daemon"), load_campaign(directory / "campaign.toml")[1])
 
 
