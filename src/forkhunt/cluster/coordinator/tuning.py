@@ -139,6 +139,8 @@ REPLAY_COUNT: Final = 100
 MIN_CONFIRMATION_COUNT: Final = 2
 # About 15 core-seconds, beside which the start of a process is small.
 EVENTS_PER_CONFIRMATION: Final = 30_000_000
+# The replays of about one finding of a daemon precede the search. Beyond that, the two share the CPU.
+UNSHARED_CONFIRMATION_S: Final = 600.0
 # A further form of a saved cause omits a longer original, whose replays would be most of its cost.
 MAX_FURTHER_ORIGINAL_EVENT_COUNT: Final = 5000
 # Bounds the forms of a finding that share a recheck's budget. The other hits are only rerun.

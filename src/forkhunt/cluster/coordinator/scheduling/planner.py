@@ -38,13 +38,15 @@ from forkhunt.cluster.tasks import (
 _PLAIN_TASK_TYPES: Final = (ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
 # The order of `find_urgent_tasks`.
 TASK_ORDER: Final = (ConfirmTask, AnalyzeTask, RecheckTask, *_PLAIN_TASK_TYPES, RerunTask)
+_KINDS_BESIDE_THE_SEARCH: Final = tuple(get_kind(item) for item in TASK_ORDER if item is not ExploreTask)
 
 
 def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
     """Yield the unleased tasks of `queue` that precede its new units, by priority."""
     builds = state.builds[queue.build_set]
     if not queue.has_only_checks:
-        yield from _find_confirmations(builds, fleet)
+        limit = _get_urgent_confirmation_limit(builds, fleet) if builds.id in shares.open_campaigns else None
+        yield from islice(_find_confirmations(builds, fleet), limit)
         yield from _find_analyses(builds, fleet, 0)
         if not builds.saved:
             yield from islice(_find_rechecks(state, builds, fleet), _get_urgent_recheck_limit(builds, fleet))
@@ -64,6 +66,7 @@ def find_spare_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queu
     """Yield the unleased tasks of `queue` for executors that would otherwise be idle."""
     builds = state.builds[queue.build_set]
     if not queue.has_only_checks:
+        yield from _find_confirmations(builds, fleet)
         # A close or a backlog stops the search, so the fleet would wait for a few executors.
         is_stalled = builds.id not in shares.open_campaigns or (
             builds.saved and _is_large(fleet) and _has_backlog(builds, fleet)
@@ -330,15 +333,28 @@ def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) ->
         yield from sorted(batch, key=lambda task: -state.hit_counts.get(task.item, 0))
 
 
+def _get_urgent_confirmation_limit(builds: BuildState, fleet: Fleet) -> int | None:
+    """Replays can take hours. Once they have had more CPU than the search, it gets half of the executors."""
+    seconds = builds.cpu_seconds
+    # The stages of the search are the kinds that no task has.
+    search_seconds = sum(seconds.values()) - sum(seconds.get(kind, 0) for kind in _KINDS_BESIDE_THE_SEARCH)
+    if seconds.get(get_kind(ConfirmTask), 0) <= search_seconds + tuning.UNSHARED_CONFIRMATION_S:
+        return None
+    return max(0, fleet.executor_count // 2 - len(builds.get_tasks(ConfirmTask).keys() & fleet.leases.keys()))
+
+
 def _find_confirmations(builds: BuildState, fleet: Fleet) -> Iterator[Task]:
-    """Confirm one occurrence of a finding at a time. The others matter only if it is rejected."""
+    """Confirm one occurrence of a finding at a time, and new findings before the better forms of others.
+
+    The other occurrences matter only if it is rejected, or if they are better.
+    """
     chosen: dict[str, str] = {}
-    for task in builds.get_tasks(ConfirmTask).values():
-        is_chosen = (
-            isinstance(task, ConfirmTask)
-            and chosen.setdefault(task.finding, task.occurrence) == task.occurrence
-        )
-        if is_chosen and task.id not in fleet.leases:
+    tasks = (task for task in builds.get_tasks(ConfirmTask).values() if isinstance(task, ConfirmTask))
+    for task in sorted(tasks, key=lambda task: task.finding in builds.saved):
+        if (
+            chosen.setdefault(task.finding, task.occurrence) == task.occurrence
+            and task.id not in fleet.leases
+        ):
             yield task
 
 

@@ -15,18 +15,16 @@ from forkhunt.cluster.tasks import ConfirmTask
 from forkhunt.model.finding import Cause, Reproduction
 from forkhunt.model.grouping import can_share_id
 
-# An event of a daemon takes about 0.5 ms. That of another native client takes far less, hence the limit.
+# An event of a daemon takes about 0.5 ms.
 _NATIVE_EVENTS_PER_CONFIRMATION: Final = 50_000
-_MAX_NATIVE_CONFIRMATION_COUNT: Final = 16
 
 
 def count_confirmations(forms: Iterable[Reproduction], build_set: BuildSet) -> int:
     """Return the number of tasks that divide the replays of `forms`, which run on `build_set`."""
     event_count = tuning.REPLAY_COUNT * sum(form.event_count for form in set(forms))
-    task_count = math.ceil(event_count / tuning.EVENTS_PER_CONFIRMATION)
-    if any(build.runtime == "native" for build in build_set.builds.values()):
-        native_count = math.ceil(event_count / _NATIVE_EVENTS_PER_CONFIRMATION)
-        task_count = max(task_count, min(native_count, _MAX_NATIVE_CONFIRMATION_COUNT))
+    is_native = any(build.runtime == "native" for build in build_set.builds.values())
+    size = _NATIVE_EVENTS_PER_CONFIRMATION if is_native else tuning.EVENTS_PER_CONFIRMATION
+    task_count = math.ceil(event_count / size)
     return min(max(task_count, tuning.MIN_CONFIRMATION_COUNT), tuning.REPLAY_COUNT)
 
 
