@@ -138,6 +138,7 @@ class FakeEngine:
         self._behavior = behavior
         self._digests = digests
         self._is_fresh = True
+        self._confirmation_count = 0
         self.stage_cpu_seconds: dict[str, float] = {}
 
     def take_observations(self) -> work.Observations:
@@ -183,7 +184,9 @@ class FakeEngine:
         return work.Analysis(cause, minimized)
 
     def confirm(self, reproduction: Reproduction, replay_count: int) -> work.Confirmation:
-        if not self._is_fresh:
+        # A finding has two forms.
+        self._confirmation_count += 1
+        if not self._is_fresh or self._confirmation_count > 2:
             raise RuntimeError("a confirmation ran in a process that had done other work")
         if self._behavior.defect == "fails_replays" or not self._find_bug(reproduction.scenario):
             report = _create_report("nondeterminism", reproduction.scenario)

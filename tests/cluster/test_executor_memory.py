@@ -79,3 +79,25 @@ def test_the_timeout_of_a_job_restarts_at_each_progress(monkeypatch, progress_co
         return await pool._Executor(process).run_job(Job(task, "fake", {}, []), lambda activity: None)
 
     assert isinstance(asyncio.run(run_job())[0], expected_type)
+
+
+def test_confirmations_share_the_imports_of_one_process_and_no_other_state(tmp_path):
+    """The fake engine refuses a confirmation after any other work, and a third one in a process."""
+    builds = fake_engine.write_builds(tmp_path, fake_engine.Behavior(bugs={"bug": 1}))
+    payload = msgspec.msgpack.encode(fake_engine.create_reproduction(b"form", "bug"))
+    task = tasks.ConfirmTask(id="", build_set="", occurrence="", finding="", forms=((0, 0),), replay_count=1)
+
+    async def run_jobs():
+        executors = pool.ExecutorPool(1, fake_engine.FACTORY)
+        async with executors.run_executors():
+            await executors.prepare_builds("fake", builds)
+            for payloads in [payload] * 2, [payload] * 2, [payload] * 3:
+                outcome, _ = await executors.run_job(Job(task, "fake", builds, payloads), None, None)
+                yield type(outcome), [item.process.pid for item in executors._idle_templates]
+
+    async def list_results():
+        return [result async for result in run_jobs()]
+
+    first, second, third = asyncio.run(list_results())
+    assert first == second == (tasks.Confirmed, [first[1][0]])
+    assert third == (tasks.Failed, [])

@@ -13,7 +13,7 @@ import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import BinaryIO, Final, Generic, TypeVar
@@ -31,6 +31,7 @@ from forkhunt.cluster.worker.jobs import (
     Progress,
     encode_frame,
     find_full_disk,
+    needs_fresh_process,
 )
 from forkhunt.files.atomic_file import write_atomically
 from forkhunt.files.cache import get_cache_directory
@@ -278,6 +279,35 @@ class _ProgressReporter:
             self.send_progress()
 
 
+def _answer_job(runner: JobRunner, job: Job | Preparation) -> bytes:
+    outcome = runner.run_job(job) if isinstance(job, Job) else runner.prepare_builds(job)
+    try:
+        return encode_frame(outcome)
+    except (TypeError, OverflowError, UnicodeError) as error:
+        return encode_frame(tasks.Failed(f"the engine's result cannot be encoded: {error!a}"))
+
+
+def _run_in_fork(create_frame: Callable[[], bytes]) -> bytes:
+    """Return `create_frame()` of a child, so that this process stays as it was after its imports.
+
+    The child is reaped first, because only then does its CPU time count.
+    """
+    parent_id, (read_end, write_end) = os.getpid(), os.pipe()
+    if (child_id := os.fork()) == 0:
+        try:
+            exit_with_parent(parent_id)
+            with os.fdopen(write_end, "wb") as pipe:
+                pipe.write(create_frame())
+        finally:
+            os._exit(sys.exc_info()[1] is not None)
+    os.close(write_end)
+    with os.fdopen(read_end, "rb") as pipe:
+        frame = pipe.read()
+    if status := os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]):
+        return encode_frame(tasks.Failed(f"the executor exited with status {status}"))
+    return frame
+
+
 def serve_jobs(factory_path: str) -> None:
     """Answer the jobs on stdin until it is closed."""
     # Anything that the engine prints must stay out of the replies.
@@ -294,11 +324,10 @@ def serve_jobs(factory_path: str) -> None:
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         job = decoder.decode(sys.stdin.buffer.read(*FRAME_HEADER.unpack(header)))
         reporter.send_progress()
-        outcome = runner.run_job(job) if isinstance(job, Job) else runner.prepare_builds(job)
-        try:
-            frame = encode_frame(outcome)
-        except (TypeError, OverflowError, UnicodeError) as error:
-            frame = encode_frame(tasks.Failed(f"the engine's result cannot be encoded: {error!a}"))
+        if needs_fresh_process(job):
+            frame = _run_in_fork(partial(_answer_job, runner, job))
+        else:
+            frame = _answer_job(runner, job)
         replies.write(frame)
         replies.flush()
         releaser.release_memory()

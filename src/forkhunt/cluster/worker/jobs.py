@@ -10,7 +10,7 @@ from typing import Final
 
 import msgspec
 
-from forkhunt.cluster.tasks import Failed, FeedSnapshot, Task
+from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Task
 from forkhunt.files.atomic_file import is_disk_full
 from forkhunt.model.build import Build
 
@@ -46,6 +46,11 @@ class Preparation(msgspec.Struct, tag=True):
 
     protocol: str
     builds: dict[str, Build]
+
+
+def needs_fresh_process(job: Job | Preparation) -> bool:
+    """A confirmation must not inherit anything from the runs before it, so it gets a fork."""
+    return isinstance(job, Job) and isinstance(job.task, ConfirmTask)
 
 
 def _get_cpu_seconds() -> float:

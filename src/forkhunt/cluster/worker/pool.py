@@ -14,8 +14,16 @@ import msgspec
 
 from forkhunt.cluster.host import disk, processes
 from forkhunt.cluster.streams import Lengths, unite_lengths
-from forkhunt.cluster.tasks import ConfirmTask, Failed, FeedSnapshot, Outcome, get_kind
-from forkhunt.cluster.worker.jobs import FRAME_HEADER, FeedUpdate, Job, Preparation, Progress, encode_frame
+from forkhunt.cluster.tasks import Failed, FeedSnapshot, Outcome, get_kind
+from forkhunt.cluster.worker.jobs import (
+    FRAME_HEADER,
+    FeedUpdate,
+    Job,
+    Preparation,
+    Progress,
+    encode_frame,
+    needs_fresh_process,
+)
 from forkhunt.cluster.worker.usage import Activity, UsageMeter
 from forkhunt.model.build import Build
 
@@ -26,6 +34,8 @@ MAX_EXECUTOR_MEMORY: Final = 1536 << 20
 # A new executor takes seconds to load its builds, and large ones need that much memory from the start.
 # A younger one is replaced only if it has gained half of the limit since its first job.
 MIN_EXECUTOR_CPU_S: Final = 600.0
+# An idle process for confirmations holds about 150 MiB, so one is kept for this many executors, and one more.
+EXECUTORS_PER_TEMPLATE: Final = 4
 
 # numpy's BLAS would start one thread per core in every executor.
 _ENVIRONMENT: Final = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -129,6 +139,8 @@ class ExecutorPool:
         self._engine = engine
         self._slots = asyncio.Semaphore(size)
         self._idle: list[_Executor] = []
+        # These have run jobs only in forks, which saves each confirmation the imports.
+        self._idle_templates: list[_Executor] = []
         self._busy: set[_Executor] = set()
         # By task id.
         self._setup_seconds: defaultdict[str, float] = defaultdict(float)
@@ -141,7 +153,8 @@ class ExecutorPool:
                 self._idle.append(await self._start_executor())
             yield
         finally:
-            await asyncio.gather(*(executor.stop_process() for executor in (*self._idle, *self._busy)))
+            executors = *self._idle, *self._idle_templates, *self._busy
+            await asyncio.gather(*(executor.stop_process() for executor in executors))
 
     def get_unreported_cpu_seconds(self) -> float:
         """Return the CPU time that the jobs in progress have used."""
@@ -164,13 +177,11 @@ class ExecutorPool:
     async def _run_on_executor(
         self, job: Job | Preparation, corpus: FeedVersion | None, known: FeedVersion | None
     ) -> tuple[Outcome, float]:
-        # A confirmation must not inherit anything from the runs before it.
-        needs_fresh_process = isinstance(job, Job) and isinstance(job.task, ConfirmTask)
+        idle = self._idle_templates if needs_fresh_process(job) else self._idle
         async with self._slots:
-            self._idle = [executor for executor in self._idle if executor.process.returncode is None]
+            idle[:] = [executor for executor in idle if executor.process.returncode is None]
             with self.usage.track_activity(("waiting", "executor_start")) as change_activity:
-                is_reused = self._idle and not needs_fresh_process
-                executor = self._idle.pop() if is_reused else await self._start_executor()
+                executor = idle.pop() if idle else await self._start_executor()
                 self._busy.add(executor)
                 if isinstance(job, Job):
                     job.corpus = executor.create_update("corpus", corpus)
@@ -181,10 +192,11 @@ class ExecutorPool:
             if isinstance(outcome, Failed) and outcome.full_directory:
                 disk.log_full_disk(outcome.full_directory)
             # An exception can leave the engine in any state.
-            if needs_fresh_process or isinstance(outcome, Failed) or executor.exceeds_memory_limit():
+            is_spare = idle is self._idle_templates and len(idle) > self.size // EXECUTORS_PER_TEMPLATE
+            if is_spare or isinstance(outcome, Failed) or executor.exceeds_memory_limit():
                 await executor.stop_process()
             else:
-                self._idle.append(executor)
+                idle.append(executor)
             self._busy.remove(executor)
             return outcome, cpu_seconds
 
