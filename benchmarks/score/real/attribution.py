@@ -28,6 +28,8 @@ Runner = Callable[[Role, Scenario], RunResult]
 MAX_SEED_COUNT: Final = 96
 # The test ends early if this many seeds show no symptom.
 _MAX_EMPTY_SEED_COUNT: Final = 32
+# It also ends once the patched build has this many symptoms, and half as many as the affected one.
+_MAX_PATCHED_COUNT: Final = 3
 # The test is repeated after each seed, so about 0.6% of the forms that a patch does not affect pass it.
 SIGNIFICANCE_LEVEL: Final = 0.005
 
@@ -92,15 +94,22 @@ def _is_rarer_with_patch(run: Runner, scenario: Scenario, affected: RunResult, p
     # The delays of one build are tuned to it. A patch can move an event, and another bug's window with it.
     if patched.rule_start_times != affected.rule_start_times:
         start_times["patched"].append(patched.rule_start_times)
-    for index in range(MAX_SEED_COUNT):
-        if index == _MAX_EMPTY_SEED_COUNT and not counts["affected"]:
-            break
+
+    @cache
+    def has_symptom(role: Role, index: int) -> bool:
         # The scenario's own seed was selected for its result, so it is no sample.
         variant = structs.replace(scenario, seed=((scenario.seed ^ 1) + 2 * index) % (1 << 63))
+        pinned = (_pin_faults(run, role, variant, times) for times in start_times[role])
+        samples = pinned if index % 2 else [variant]
+        return any(list_symptoms(affected) & list_symptoms(run(role, item)) for item in samples)
+
+    if not any(has_symptom("affected", index) for index in range(_MAX_EMPTY_SEED_COUNT)):
+        return False
+    for index in range(MAX_SEED_COUNT):
         for role in counts:
-            pinned = (_pin_faults(run, role, variant, times) for times in start_times[role])
-            samples = pinned if index % 2 else [variant]
-            counts[role] += any(list_symptoms(affected) & list_symptoms(run(role, item)) for item in samples)
+            counts[role] += has_symptom(role, index)
+        if counts["patched"] >= max(_MAX_PATCHED_COUNT, counts["affected"] / 2):
+            return False
         total = sum(counts.values())
         if sum(comb(total, count) for count in range(counts["patched"] + 1)) <= SIGNIFICANCE_LEVEL * 2**total:
             # A fix that leaves a quarter of the occurrences is not the fix of this cause.
