@@ -14,6 +14,8 @@ import os
 import random
 import shutil
 import signal
+import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -26,19 +28,20 @@ import uvloop
 from fleet_agents import read_parts, run_agents
 from fleet_figures import compute_overlap_s, format_coverage_delay, format_latencies
 from fleet_results import BUGGY_RELEASE, CLIENT_NAMES, WASM_HEADER, create_builds, create_spec
-from fleet_store import add_store_options, write_store
+from fleet_store import RELEASE_HOURS, add_store_options, write_store
 
 from forkhunt.cluster import api
 from forkhunt.cluster.admin.client import READ_TIMING, ClusterClient
 from forkhunt.cluster.admin.launcher import LocalCluster, initialize_cluster
 from forkhunt.cluster.config import Cluster, Endpoint
 from forkhunt.cluster.host import processes
+from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.transport import peers
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
 AGENTS_PER_PROCESS = 250
-STEPS = ("steady", "failover", "restart", "next-release")
+STEPS = ("steady", "failover", "restart", "upgrade", "next-release")
 # They are opened before the measurement. A query's latency includes its wait for one.
 GATE_CONNECTION_COUNT = 32
 QUERIES_PER_SECOND = 200
@@ -142,6 +145,28 @@ def measure_restart(local: LocalCluster) -> None:
         print(f"{node.name}: {processes.get_cpu_seconds(pid):.1f} CPU seconds, {format_memory(pid)}")
 
 
+def measure_upgrade(local: LocalCluster) -> None:
+    """Without the storage nodes' checkpoints, the coordinators start as a release of another version does."""
+    directory, started_at = local.cluster.directory, time.monotonic()
+
+    def delete_checkpoints() -> None:
+        for path in directory.glob(f"storage-*/{CHECKPOINT_NAME}"):
+            path.unlink()
+
+    delete_checkpoints()
+    options = "--prepare", "--index", "0", "--cluster", directory, "--data-dir", directory / "coordinator-0"
+    for name in ("the preparation", "its repeat"):
+        subprocess.run([sys.executable, "-m", "forkhunt", "coordinator", *options], check=True)
+        print(f"{name} ends after {time.monotonic() - started_at:.0f} s")
+    for index, node in enumerate(local.get_nodes()[3:6]):
+        if index == 0:
+            delete_checkpoints()
+        os.kill(local.get_process_id(node), signal.SIGKILL)
+        time.sleep(1)
+        seconds = wait_until_ready(local)
+        print(f"{node.name} is ready after {seconds:.1f} s, {format_memory(local.get_process_id(node))}")
+
+
 def get_run_queue_seconds(process_id: int) -> float:
     """Return how long the main thread was runnable without a core. With much of it, latencies mean little."""
     return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[1]) / 1e9
@@ -182,7 +207,9 @@ def measure_steady_state(
         print(f"new coverage is in use everywhere {format_coverage_delay(searches, start, end)}")
 
 
-def measure_next_release(cluster: Cluster, client: ClusterClient, seconds: float) -> None:
+def measure_next_release(
+    cluster: Cluster, client: ClusterClient, seconds: float, executor_count: int
+) -> None:
     """Time a campaign on builds without the bugs, and its rechecks and reruns."""
     contents = create_builds("next")
     spec = create_spec(contents, duration_s=seconds)
@@ -208,9 +235,11 @@ def measure_next_release(cluster: Cluster, client: ClusterClient, seconds: float
         *reasons,
     )
     check_seconds = {kind: status.cpu_seconds.get(kind, 0.0) for kind in ("recheck", "rerun")}
+    total_s = sum(check_seconds.values())
     print(
         *(f"{kind} {value:,.0f} core-seconds," for kind, value in check_seconds.items()),
-        f"or {sum(check_seconds.values()) / sum(status.cpu_seconds.values()):.2%} of its CPU",
+        f"or {total_s / sum(status.cpu_seconds.values()):.2%} of its CPU,",
+        f"and {total_s / (executor_count * 3600 * RELEASE_HOURS):.4%} of {RELEASE_HOURS} hours on this fleet",
     )
     print(f"its gate on coordinator-2: {uvloop.run(measure_gate(cluster, campaign, 2, seconds))}")
 
@@ -237,7 +266,10 @@ def start_servers(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     addresses = [Endpoint("127.0.0.1", port) for port in ports]
     initialize_cluster(directory, addresses[:3], addresses[3:])
     # The preloaded records are of a campaign on the small builds.
-    if not arguments.build_mb:
+    if arguments.store:
+        for index in range(3):
+            shutil.copytree(arguments.store, directory / f"storage-{index}")
+    elif not arguments.build_mb:
         # Another process, because this one forks the agents.
         writer = multiprocessing.Process(target=write_store, args=(directory / "storage-0", arguments))
         writer.start()
@@ -278,9 +310,11 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
         print(f"first verdict after a fault: {measure_failover(local, client, campaign)}")
     if local and "restart" in arguments.steps:
         measure_restart(local)
+    if local and "upgrade" in arguments.steps:
+        measure_upgrade(local)
     if "next-release" in arguments.steps:
         client.stop_campaign(campaign)
-        measure_next_release(cluster, client, arguments.seconds)
+        measure_next_release(cluster, client, arguments.seconds, arguments.agents * arguments.executors)
 
 
 if __name__ == "__main__":

@@ -1,16 +1,18 @@
 """A coordinator's CPU time for each operation, against the age of a campaign and the history before it.
 
-Usage: python benchmarks/fleet_costs.py [--ages 1 8 32 72] [--releases 27 --checks 182500]
+Usage: python benchmarks/fleet_costs.py [--ages 1 8 32 72 | --histories 0 9 18 27 --hours 72]
 
 It runs the real policy, recorder, reducer and gate without I/O, so a busy machine changes the figures little.
 """
 
 import argparse
 import gc
+import json
 import time
 import tracemalloc
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from typing import TypeVar
 
 import fleet_results as results
@@ -26,6 +28,8 @@ from forkhunt.cluster.worker.results import SampleThinner
 T = TypeVar("T")
 
 ROUND_COUNT = 300
+# 500 a day, with 27 releases a year.
+CHECKS_PER_RELEASE = 6760
 
 
 class Costs:
@@ -41,11 +45,8 @@ class Costs:
         self._counts[name] += 1
         return result
 
-    def format_means(self) -> dict[str, str]:
-        return {
-            f"{name}, ms": f"{1000 * self._seconds[name] / count:,.2f}"
-            for name, count in self._counts.items()
-        }
+    def compute_means(self) -> dict[str, float]:
+        return {f"{name}, ms": 1000 * self._seconds[name] / count for name, count in self._counts.items()}
 
 
 def measure_search(history: History, arguments: argparse.Namespace, costs: Costs) -> None:
@@ -67,7 +68,7 @@ def measure_search(history: History, arguments: argparse.Namespace, costs: Costs
         costs.measure_call("Status", history.get_status, campaign.id)
 
 
-def measure_age(arguments: argparse.Namespace) -> dict[str, str]:
+def measure_age(arguments: argparse.Namespace) -> dict[str, float]:
     history, costs = create_history(arguments), Costs()
     # The log is no part of a coordinator's memory, so the collector must not visit it.
     gc.freeze()
@@ -90,20 +91,39 @@ def measure_age(arguments: argparse.Namespace) -> dict[str, str]:
         builds.get_tasks(tasks.RerunTask)
     )
     owed_s = len(builds.rechecks) * results.RECHECK_SECONDS + scenario_count * results.RERUN_SECONDS_PER_HIT
-    return costs.format_means() | {
-        "State, MiB": f"{state_size >> 20:,}",
-        "Next release's checks, core-seconds": f"{owed_s:,.0f}",
+    return costs.compute_means() | {
+        "State, MiB": state_size >> 20,
+        "Next release's checks, core-seconds": owed_s,
     }
+
+
+def print_results(label: str, ages: list[float], rows: list[dict[str, float]]) -> None:
+    """Print a Markdown table, and a Mermaid chart of each cost."""
+    print(f"| {label} |", " | ".join(rows[0]), "|\n" + "|---" * (len(rows[0]) + 1) + "|")
+    for age, row in zip(ages, rows, strict=True):
+        print(f"| {age:g} |", " | ".join(f"{value:,.{2 * (value < 10)}f}" for value in row.values()), "|")
+    for name in rows[0]:
+        values = [round(row[name], 2) for row in rows]
+        print(
+            f"\n```mermaid\nxychart-beta\n    x-axis {json.dumps(label)} {json.dumps([f'{age:g}' for age in ages])}"
+        )
+        print(f"    y-axis {json.dumps(name)} 0 --> {1.2 * max(values):.2f}\n    line {values}\n```")
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--ages", type=float, nargs="+", default=(1, 8, 32, 72), help="in hours")
+    parser.add_argument(
+        "--histories", type=int, nargs="+", help="vary the earlier releases instead, in hour --hours"
+    )
+    parser.add_argument("--jobs", type=int, default=1)
     add_store_options(parser)
     arguments = parser.parse_args()
-    for index, hours in enumerate(arguments.ages):
-        arguments.hours = hours
-        row = measure_age(arguments)
-        if index == 0:
-            print("| Hour |", " | ".join(row), "|", "\n" + "|---" * (len(row) + 1) + "|")
-        print(f"| {arguments.hours:g} |", " | ".join(row.values()), "|", flush=True)
+    changes = [{"hours": hours} for hours in arguments.ages]
+    if arguments.histories:
+        changes = [{"releases": count, "checks": count * CHECKS_PER_RELEASE} for count in arguments.histories]
+    with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor:
+        rows = list(
+            executor.map(measure_age, [argparse.Namespace(**vars(arguments) | item) for item in changes])
+        )
+    print_results("Releases" if arguments.histories else "Hour", arguments.histories or arguments.ages, rows)

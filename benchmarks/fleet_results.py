@@ -24,7 +24,9 @@ CORPUS_ENTRIES_PER_SECOND = 3
 RECHECK_SECONDS = 11.0
 ANALYSIS_SECONDS = 5.0
 CONFIRMATION_SECONDS = 3.0
-RERUN_SECONDS_PER_HIT = 0.035
+AUDIT_SECONDS = 0.035
+# With shadows, and in each role of a rebuilt client.
+RERUN_SECONDS_PER_HIT = 0.15
 HIT_SIZE = 20_000
 CORPUS_ENTRY_SIZE = 7_600
 COMPRESSION_RATIO = 10
@@ -154,4 +156,4 @@ def simulate_task(assignment: tasks.Assignment, payloads: list[bytes]) -> tuple[
             hit_count = len(tasks.select_scenarios(task, payloads))
             result = work.ExploreResult(create_statistics(hit_count))
             return tasks.Explored(result), RERUN_SECONDS_PER_HIT * hit_count / task.part_count
-    return tasks.Audited(None), RERUN_SECONDS_PER_HIT
+    return tasks.Audited(None), AUDIT_SECONDS

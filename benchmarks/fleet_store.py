@@ -13,6 +13,7 @@ import hashlib
 import itertools
 import math
 import random
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing
@@ -25,7 +26,7 @@ from msgspec.structs import replace
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.check_api import CheckItem, CheckSpec
-from forkhunt.cluster.check_records import CheckFinished, StoredItem
+from forkhunt.cluster.check_records import StoredItem
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.checks.verdict import finish_check
 from forkhunt.cluster.coordinator.gate import grouping
@@ -53,7 +54,6 @@ RERUN_EXECUTOR_COUNT = 2880
 FAILED_CHECK_SHARE = 0.05
 # Neither the size of a hit nor a finished sample changes the state. A year has this share of both.
 EARLIER_RELEASE_SCALE = 0.02
-RETAINED_TYPES = records.Payload, records.CampaignStarted, CheckFinished
 EMPTY_RECORD = records.Payload(b"")
 
 
@@ -146,7 +146,7 @@ class History(MemoryCluster):
     def add_year(self, arguments: argparse.Namespace) -> None:
         """Add release candidates that each fix the last one's bugs and have their own, and checks on them."""
         for index in range(arguments.releases):
-            start, campaign = len(self.log.records), self.start_release(f"candidate {index}")
+            campaign = self.start_release(f"candidate {index}")
             first_cause = 2 * arguments.findings + index * FINDINGS_PER_RELEASE
             self.run_checks(campaign)
             self.save_findings(campaign, range(first_cause, first_cause + FINDINGS_PER_RELEASE), 0)
@@ -154,12 +154,7 @@ class History(MemoryCluster):
             self.save_record(records.CampaignClosed(campaign, "duration", 3600 * RELEASE_HOURS, 0, True))
             self.run_until_idle(self.run_task)
             self.add_checks(campaign, arguments.checks // arguments.releases)
-            # No coordinator reads these again, and a year of them would not fit on a small disk.
-            self.log.records[start:] = (
-                item if isinstance(item, RETAINED_TYPES) else EMPTY_RECORD
-                for item in self.log.records[start:]
-            )
-            print(f"candidate {index}: {len(self.log.records):,} records, {time.process_time():.0f} CPU s")
+            print(f"candidate {index}: {len(self.log.records):,} records", file=sys.stderr)
 
     def get_builds(self, campaign: str):
         return self.state.builds[self.state.campaigns[campaign].build_set]
@@ -282,6 +277,7 @@ def add_store_options(parser: argparse.ArgumentParser) -> None:
         "--releases", type=int, default=0, help="earlier campaigns of 72 hours, each with bugs"
     )
     parser.add_argument("--checks", type=int, default=0, help="of pull requests, between those releases")
+    parser.add_argument("--store", type=Path, help="copy what fleet_store.py wrote with the same options")
     parser.add_argument("--recent-units", type=int, default=2000)
     parser.add_argument("--units-per-hour", type=int, default=100, help="0 leaves the earlier parts out")
 
