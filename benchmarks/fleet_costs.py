@@ -104,9 +104,7 @@ def print_results(label: str, ages: list[float], rows: list[dict[str, float]]) -
         print(f"| {age:g} |", " | ".join(f"{value:,.{2 * (value < 10)}f}" for value in row.values()), "|")
     for name in rows[0]:
         values = [round(row[name], 2) for row in rows]
-        print(
-            f"\n```mermaid\nxychart-beta\n    x-axis {json.dumps(label)} {json.dumps([f'{age:g}' for age in ages])}"
-        )
+        print(f"\n```mermaid\nxychart-beta\n    x-axis {label} {json.dumps([f'{age:g}' for age in ages])}")
         print(f"    y-axis {json.dumps(name)} 0 --> {1.2 * max(values):.2f}\n    line {values}\n```")
 
 

@@ -15,8 +15,8 @@ SCRIPT = Path(__file__).parents[2] / "benchmarks/cluster_fleet.py"
     ("options", "expected_verdict"),
     [
         (
-            "--hours 72 --releases 1 --checks 40 --recent-units 10 --units-per-hour 1 "
-            "--steps steady restart next-release",
+            "--hours 72 --releases 1 --checks 40 --recent-units 1 --units-per-hour 1 "
+            "--steps steady restart upgrade next-release",
             "clean",
         ),
         ("--no-bug", "clean"),
