@@ -32,6 +32,7 @@ from forkhunt.cli.main import COMMANDS
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.pool import ConnectionPool
@@ -312,9 +313,7 @@ def fill_storage(directory: Path, history: Iterator[records.LogRecord]) -> None:
     for index in range(3):
         (directory / f"storage-{index}").mkdir()
     with closing(LogStore(directory / "storage-0")) as store:
-        store.append_entries(
-            [Entry(1, index, records.encode_entry(item, {})) for index, item in enumerate(history)]
-        )
+        store.append_entries([Entry(1, index, encode_entry(item, {})) for index, item in enumerate(history)])
         store.set_disk_state("complete")
     for index in (1, 2):
         shutil.copy(directory / "storage-0" / DATABASE_NAME, directory / f"storage-{index}")

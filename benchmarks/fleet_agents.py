@@ -20,6 +20,7 @@ import msgspec
 from fleet_results import simulate_task
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.batches import decompress_items
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host import processes
 from forkhunt.cluster.transport import peers, serving
@@ -93,7 +94,7 @@ class SimulatedAgent(Agent):
 @lru_cache(maxsize=4096)
 def discard_items(block: bytes) -> list[bytes]:
     """The agents share a few processes, so they could not each cache the corpus."""
-    return [b""] * len(tasks.decompress_items(block))
+    return [b""] * len(decompress_items(block))
 
 
 class LinkingStore(BlobStore):

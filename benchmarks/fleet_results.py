@@ -9,6 +9,7 @@ from functools import lru_cache
 import msgspec
 
 from forkhunt.cluster import api, tasks
+from forkhunt.cluster.batches import create_hit_batches, hash_hit_class, select_scenarios
 from forkhunt.model import work
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.finding import Cause, Reproduction
@@ -81,15 +82,15 @@ def create_statistics(scenario_count: int) -> work.Statistics:
     )
 
 
-def create_hit_batches(
+def simulate_hit_batches(
     duplicates: Sequence[work.DuplicateHits], limits: tasks.ResultLimits, hit_size: int = HIT_SIZE
 ) -> tuple[tasks.HitBatch, ...]:
     """Return new scenarios for the hits of `duplicates`, which have one cause, that `limits` do not omit."""
     full_classes, classes = set(limits.full_classes), {}
     for item in () if limits.omits_hits else duplicates:
-        if (hit_class := tasks.hash_hit_class(item.signature, item.hit_class)) not in full_classes:
+        if (hit_class := hash_hit_class(item.signature, item.hit_class)) not in full_classes:
             classes |= {create_scenario(hit_size): hit_class for _ in range(item.hit_count)}
-    return tasks.create_hit_batches(classes, duplicates[0].signature, classes) if classes else ()
+    return create_hit_batches(classes, duplicates[0].signature, classes) if classes else ()
 
 
 @lru_cache(maxsize=64)
@@ -119,7 +120,7 @@ def simulate_unit(
     )
     hit_count = int(HITS_PER_SECOND * seconds * task.part_count) * has_bug
     duplicates = create_duplicates(random.randrange(16), hit_count)
-    batches = create_hit_batches(duplicates, limits)
+    batches = simulate_hit_batches(duplicates, limits)
     result = work.ExploreResult(
         create_statistics(scenario_count * task.part_count),
         corpus,
@@ -153,7 +154,7 @@ def simulate_task(assignment: tasks.Assignment, payloads: list[bytes]) -> tuple[
             result = work.VerifyResult(FixResult("fixed"), work.ExploreResult(create_statistics(100)))
             return tasks.Rechecked(result), RECHECK_SECONDS
         case tasks.RerunTask():
-            hit_count = len(tasks.select_scenarios(task, payloads))
+            hit_count = len(select_scenarios(task, payloads))
             result = work.ExploreResult(create_statistics(hit_count))
             return tasks.Explored(result), RERUN_SECONDS_PER_HIT * hit_count / task.part_count
     return tasks.Audited(None), AUDIT_SECONDS

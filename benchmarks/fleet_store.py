@@ -33,6 +33,7 @@ from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.scheduling.planner import compute_unit_id
 from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.entries import encode_entry, get_payload_data
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.streams import Entry
@@ -70,9 +71,7 @@ class History(MemoryCluster):
         inputs = (self.log.records[index] for _, index in tasks.get_inputs(assignment.task))
         limits = tasks.ResultLimits(omits_hits=True, corpus_size=0, has_audit=False)
         # Only `fill_hit_classes` adds hits.
-        return results.simulate_task(
-            replace(assignment, limits=limits), [*map(records.get_payload_data, inputs)]
-        )
+        return results.simulate_task(replace(assignment, limits=limits), [*map(get_payload_data, inputs)])
 
     def save_findings(self, campaign: str, cause_indexes: range, hit_count: int) -> None:
         """Let the first unit of the open `campaign` find those causes, and keep `hit_count` hits."""
@@ -82,7 +81,7 @@ class History(MemoryCluster):
             outcome, seconds = self.run_task(assignment)
             if isinstance(assignment.task, tasks.ExploreTask) and candidates:
                 result = replace(outcome.result, candidates=tuple(candidates), duplicates=())
-                batches = results.create_hit_batches(
+                batches = results.simulate_hit_batches(
                     results.create_duplicates(0, hit_count), assignment.limits
                 )
                 outcome, candidates = tasks.Explored(result, hit_batches=batches), []
@@ -102,7 +101,7 @@ class History(MemoryCluster):
             outcome, seconds = self.run_task(assignment)
             if isinstance(assignment.task, tasks.ExploreTask) and assignment.task.campaign == campaign:
                 duplicates = results.create_duplicates(unit_count := unit_count - 1, hit_count, cause_index)
-                batches = results.create_hit_batches(duplicates, assignment.limits, hit_size)
+                batches = results.simulate_hit_batches(duplicates, assignment.limits, hit_size)
                 counts = {results.create_cause(cause_index).signature: hit_count}
                 result = replace(outcome.result, duplicates=())
                 outcome = tasks.Explored(result, hit_batches=batches, unsampled_counts=counts)
@@ -255,9 +254,7 @@ def write_store(directory: Path, arguments: argparse.Namespace) -> None:
     (directory / CHECKPOINT_NAME).write_bytes(
         checkpoint.compress_checkpoint(msgspec.msgpack.encode(history.state))
     )
-    entries = (
-        Entry(STREAM, index, records.encode_entry(item, {})) for index, item in enumerate(history.log.records)
-    )
+    entries = (Entry(STREAM, index, encode_entry(item, {})) for index, item in enumerate(history.log.records))
     with closing(LogStore(directory)) as store:
         while batch := list(itertools.islice(entries, 2000)):
             store.append_entries(batch)

@@ -22,6 +22,7 @@ from forkhunt.cluster.coordinator.scheduling import policy
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder, save_confirmed_occurrences
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.entries import get_payload_data
 from forkhunt.cluster.streams import Position
 
 T = TypeVar("T")
@@ -57,7 +58,7 @@ class MemoryLog:
         return position[1] < self._state.applied.get(STREAM, 0)
 
     async def read_payload(self, position: Position, payload_type: type[T]) -> T:
-        return msgspec.msgpack.decode(records.get_payload_data(self.records[position[1]]), type=payload_type)
+        return msgspec.msgpack.decode(get_payload_data(self.records[position[1]]), type=payload_type)
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, None]) -> None:

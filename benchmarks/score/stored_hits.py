@@ -8,8 +8,10 @@ from typing import NamedTuple
 import msgspec
 
 from forkhunt.cluster import records
+from forkhunt.cluster.batches import decode_batch
+from forkhunt.cluster.entries import decode_entry
 from forkhunt.cluster.storage.log_store import DATABASE_NAME, LogStore
-from forkhunt.cluster.tasks import AnalyzeTask, decode_batch
+from forkhunt.cluster.tasks import AnalyzeTask
 from forkhunt.model.finding import Reproduction
 
 
@@ -28,7 +30,7 @@ def read_stored_hits(data_directory: Path) -> StoredHits:
         stores = [stack.enter_context(closing(LogStore(path.parent))) for path in paths]
         store = max(stores, key=lambda item: sum(item.lengths.values()))
         for entry in chain(*(store.read_intact_entries(stream, 0) for stream in sorted(store.lengths))):
-            match records.decode_entry(entry).record:
+            match decode_entry(entry).record:
                 case records.Payload(data=data):
                     payloads[entry.stream, entry.index] = data
                 case records.HitsKept(scenarios=position):

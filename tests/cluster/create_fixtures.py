@@ -13,11 +13,12 @@ import fake_engine
 import msgspec
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker, ThreadCluster
 
-from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.entries import decode_entry
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.model import work
@@ -33,7 +34,7 @@ def read_entries(directory: Path) -> list[Entry]:
 
 def replay_entries(entries: list[Entry]) -> CoordinatorState:
     """Apply `entries` in the given order, as far as their dependencies allow."""
-    state, pending = CoordinatorState(), [(entry, records.decode_entry(entry)) for entry in entries]
+    state, pending = CoordinatorState(), [(entry, decode_entry(entry)) for entry in entries]
     while pending:
         entry, envelope = next(
             (entry, envelope)

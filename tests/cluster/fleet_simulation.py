@@ -6,8 +6,9 @@ from itertools import count
 
 from benchmarks.fleet_results import CLIENT_NAMES, create_builds, create_spec, simulate_task
 from benchmarks.memory_cluster import MemoryCluster
-from forkhunt.cluster import records, tasks
+from forkhunt.cluster import tasks
 from forkhunt.cluster.check_api import CheckSpec, is_check_id
+from forkhunt.cluster.entries import get_payload_data
 
 # Real units take longer than their nominal time.
 SLOWDOWN = 1.4
@@ -57,7 +58,7 @@ class Simulation:
 
     def _start_task(self, worker, assignment):
         task, stored = assignment.task, self.cluster.log.records
-        payloads = [records.get_payload_data(stored[index]) for _, index in tasks.get_inputs(task)]
+        payloads = [get_payload_data(stored[index]) for _, index in tasks.get_inputs(task)]
         outcome, seconds = simulate_task(assignment, payloads)
         self.workers[worker] += (part_count := tasks.count_parts(task))
         self.check_workers.setdefault(task.build_set, set()).add(worker)

@@ -10,11 +10,13 @@ from test_stored_history import WORKER, create_spec, run_task
 
 from benchmarks.memory_cluster import MemoryCluster
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling.shares import find_awaited_builds
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.activity import CHECK_KINDS, ActivityIndex
 from forkhunt.cluster.coordinator.state.state import BuildState, CoordinatorState
+from forkhunt.cluster.entries import get_payload_data
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, Confirmation, ExploreResult
@@ -95,7 +97,7 @@ class RandomHistory:
                     * (generator.random() < rate),
                     reports=(report,) * (generator.random() < rate),
                 )
-                batches = tasks.create_hit_batches(hits, bug if is_unusual else "")
+                batches = create_hit_batches(hits, bug if is_unusual else "")
                 return tasks.Explored(result, hit_batches=batches)
             case tasks.AnalyzeTask() if is_unusual:
                 return tasks.Analyzed(Analysis())
@@ -106,7 +108,7 @@ class RandomHistory:
     def pass_task(self, assignment: tasks.Assignment, bug: str = "bug-0") -> tuple[tasks.Outcome, float]:
         """Return an outcome without new evidence."""
         if isinstance(task := assignment.task, tasks.MinimizeTask):
-            data = records.get_payload_data(self.cluster.log.records[task.report[1]])
+            data = get_payload_data(self.cluster.log.records[task.report[1]])
             report = msgspec.msgpack.decode(data, type=Report)
             return tasks.Minimized(msgspec.structs.replace(report, minimized_scenario=report.scenario)), 1.0
         return run_task(assignment, bug if isinstance(task, tasks.AnalyzeTask) else None)

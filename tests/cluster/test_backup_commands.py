@@ -28,6 +28,7 @@ from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.entries import decode_entry, encode_entry
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA
 from forkhunt.cluster.storage.node import StorageNode
@@ -46,7 +47,7 @@ def call(call_command, stopped_cluster, monkeypatch):
 
 
 def create_payload(stream, index, data=b"data"):
-    return Entry(stream, index, records.encode_entry(records.Payload(data), {}))
+    return Entry(stream, index, encode_entry(records.Payload(data), {}))
 
 
 def start_servers(cluster):
@@ -57,7 +58,7 @@ def start_servers(cluster):
 
 def assert_restored(directory, source=STORED_BACKUP):
     [added] = set(read_entries(directory)) ^ set(read_entries(source))
-    assert isinstance(records.decode_entry(added).record, records.BackupRestored)
+    assert isinstance(decode_entry(added).record, records.BackupRestored)
     with closing(LogStore(directory)) as store:
         store.verify_structure()
     assert len(list(directory.glob("builds/*"))) == len(list(source.glob("builds/*")))
@@ -227,7 +228,7 @@ def test_finding_whose_scenario_is_the_lost_record_is_not_listed(cluster, worker
     call("cluster", "backup", tmp_path / "backup")
     campaign = worker.save_finding("bug")
     stop_after_repair(cluster)
-    stored = [records.decode_entry(entry).record for entry in read_entries(cluster.directory / "storage-0")]
+    stored = [decode_entry(entry).record for entry in read_entries(cluster.directory / "storage-0")]
     [saved] = [record for record in stored if isinstance(record, records.OccurrenceSaved)]
     for name in STORAGE_NODES:
         damage_entries(cluster, name, "stream = {} AND entry_index = {}".format(*saved.occurrence.minimized))
@@ -312,7 +313,7 @@ def test_analysis_in_flight_during_a_restore_gives_a_finding_that_later_backups_
 
     call("cluster", "backup", tmp_path / "second")
     stored = {(item.stream, item.index): item for item in read_entries(tmp_path / "second")}
-    decoded = [records.decode_entry(entry).record for entry in stored.values()]
+    decoded = [decode_entry(entry).record for entry in stored.values()]
     [added] = [record for record in decoded if isinstance(record, records.OccurrenceAdded)]
     assert {added.occurrence.original, added.occurrence.minimized} <= stored.keys()
 
@@ -433,7 +434,7 @@ def test_running_coordinator_records_a_loss_beside_an_old_restore(
     if has_checkpoint:
         cluster.stop_nodes("coordinator-0")
         state = CoordinatorState({8: 1})
-        apply_record(state, (8, 0), records.decode_entry(entry).record)
+        apply_record(state, (8, 0), decode_entry(entry).record)
         data = checkpoint.compress_checkpoint(msgpack.encode(state))
         for name in STORAGE_NODES:
             cluster.send_request(name, "coordinator", "PUT", "/v1/checkpoint", data)

@@ -13,12 +13,13 @@ from storage_harness import DirectCluster, flip_bits, generate_chunks
 
 from forkhunt.cluster import records
 from forkhunt.cluster.coordinator.replication import quorum
+from forkhunt.cluster.entries import decode_entry, encode_entry
 from forkhunt.cluster.storage import node
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import UnavailableError
 
-ENTRIES = [Entry(7, index, records.encode_entry(records.Payload(b"data"), {})) for index in range(2)]
+ENTRIES = [Entry(7, index, encode_entry(records.Payload(b"data"), {})) for index in range(2)]
 
 
 @pytest.fixture
@@ -47,7 +48,7 @@ def restart_node(nodes, index):
 
 
 def list_loss_subjects(nodes, index):
-    stored = [records.decode_entry(entry).record for entry in nodes.read_entries(index)]
+    stored = [decode_entry(entry).record for entry in nodes.read_entries(index)]
     return {record.id for record in stored if isinstance(record, records.BackupRestored)}
 
 

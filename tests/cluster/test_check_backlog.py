@@ -6,6 +6,7 @@ from cluster_harness import ScriptedWorker, ThreadCluster
 from fake_engine import Behavior
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.work import DuplicateHits, ExploreResult, Statistics
 
@@ -21,7 +22,7 @@ def keep_leases(monkeypatch):
 
 def create_hits(task: tasks.Task, chunk_count: int) -> tasks.Explored:
     scenarios = (f"{task.id}-{index}".encode() for index in range(chunk_count * tasks.MAX_BATCH_LENGTH))
-    return tasks.Explored(PASSED, hit_batches=tasks.create_hit_batches(scenarios))
+    return tasks.Explored(PASSED, hit_batches=create_hit_batches(scenarios))
 
 
 def save_findings(cluster: ThreadCluster, worker: ScriptedWorker, hit_counts: dict[str, int]) -> None:

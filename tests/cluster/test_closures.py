@@ -17,8 +17,10 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.batches import decompress_items
 from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
+from forkhunt.cluster.entries import decode_entry, encode_entry
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
@@ -204,9 +206,9 @@ def test_closure_survives_a_restore_and_any_order_of_the_records(releases, tmp_p
     entries = read_entries(tmp_path / "backup")
     # Another coordinator has saved the closure and each result a second time, at any later moment.
     for stream, entry in enumerate(list(entries), 1):
-        record = records.decode_entry(entry).record
+        record = decode_entry(entry).record
         if isinstance(record, records.DecisionMade) or getattr(record, "check", None):
-            entries.append(Entry(stream, 0, records.encode_entry(record, {entry.stream: entry.index + 1})))
+            entries.append(Entry(stream, 0, encode_entry(record, {entry.stream: entry.index + 1})))
     for seed in range(5):
         state = replay_entries(random.Random(seed).sample(entries, len(entries)))
         assert {key: evaluate_gate(state, state.campaigns[key]) for key in expected} == expected
@@ -353,9 +355,7 @@ def test_units_get_the_scenarios_of_earlier_items(cluster, worker, tmp_path, mon
     page = msgspec.json.decode(
         cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", body), type=tasks.FeedPage
     )
-    update = FeedUpdate(
-        unit.known, {stream: tasks.decompress_items(block) for stream, [block] in page.items()}
-    )
+    update = FeedUpdate(unit.known, {stream: decompress_items(block) for stream, [block] in page.items()})
     requests = []
     monkeypatch.setattr(fake_engine.FakeEngine, "explore", lambda _, request: requests.append(request))
     JobRunner(fake_engine.FACTORY).run_job(

@@ -10,11 +10,13 @@ import pytest
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.api import BuildSet, CampaignSpec
+from forkhunt.cluster.batches import decompress_items
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.http.feeds import FeedServer
 from forkhunt.cluster.coordinator.state import corpus
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState, PackedIndexes
+from forkhunt.cluster.entries import Envelope
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.work import CorpusEntry, ExploreResult, Statistics
 
@@ -82,7 +84,7 @@ def test_unit_gets_its_corpus_from_storage_after_that_generation_was_freed(clust
         )
         reply = cluster.send_request("coordinator-0", "worker", "POST", "/v1/work/feeds", body)
         [blocks] = msgspec.json.decode(reply, type=tasks.FeedPage).values()
-        items = [item for block in blocks for item in tasks.decompress_items(block)]
+        items = [item for block in blocks for item in decompress_items(block)]
         assert items == [msgspec.msgpack.encode(CorpusEntry(b"0", (feature,))) for feature in range(start, 5)]
 
 
@@ -127,11 +129,11 @@ def test_concurrent_readers_get_any_range_and_share_the_reads_of_storage(is_evic
         requests.append(positions)
         if len(requests) == 1:
             raise UnavailableError("the first read fails")
-        return [records.Envelope(1, {}, added[index]) for _, index in positions]
+        return [Envelope(1, {}, added[index]) for _, index in positions]
 
     async def check_range(server, start, end):
         page = await server.read_page(tasks.FeedRequest(tasks.FeedSnapshot("corpus", {1: end}), {1: start}))
-        items = [item for block in page[1] for item in tasks.decompress_items(block)]
+        items = [item for block in page[1] for item in decompress_items(block)]
         assert items == [msgspec.msgpack.encode(record.entry) for record in added[start:end]]
 
     async def check_ranges():

@@ -18,6 +18,7 @@ from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http.notifications.announcer import Announcer
 from forkhunt.cluster.coordinator.http.notifications.notifier import Notifier
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.event_api import Event
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.certificates import issue_certificate
@@ -135,7 +136,7 @@ def test_late_event_of_another_coordinator_is_not_the_last(cluster, worker, foll
     campaign = worker.save_finding("bug")
     follower.wait_for_status(campaign, "blocked")
     late = records.EventAdded("verdict", "incomplete", campaign, None, ("alpha", "beta"))
-    store_entry(cluster, Entry(7, 0, records.encode_entry(late, cluster.admin.get_health().lengths)))
+    store_entry(cluster, Entry(7, 0, encode_entry(late, cluster.admin.get_health().lengths)))
     expected = ["blocked", "incomplete", "blocked"]
     wait_until(lambda: follower.read_events() is not None and follower.list_statuses(campaign) == expected)
 

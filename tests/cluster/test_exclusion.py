@@ -14,6 +14,7 @@ from test_storage_faults import restart_coordinators
 
 from forkhunt.cluster import config, records
 from forkhunt.cluster.coordinator.replication import quorum
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage import exclusion, node
 from forkhunt.cluster.storage.log_store import DATABASE_NAME
 from forkhunt.cluster.storage.messages import PullRequest
@@ -119,7 +120,7 @@ def test_saved_build_that_is_damaged_on_the_only_source_needs_the_node_that_is_d
 
 def test_exclusion_does_not_wait_for_a_prune_of_the_partner(nodes):
     """A pass can take hours, and a stopping node has cancelled its own."""
-    prune = Entry(9, 0, records.encode_entry(records.LogPruned({7: 1}, (), "admin"), {}))
+    prune = Entry(9, 0, encode_entry(records.LogPruned({7: 1}, (), "admin"), {}))
     nodes.write_entries([prune], 0, 2)
     nodes.stop_nodes(2)
     run_repairs(nodes, 0, 1)

@@ -14,6 +14,7 @@ from forkhunt.cluster.coordinator.http import server
 from forkhunt.cluster.coordinator.replication import checkpoint, quorum
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.state import reducer
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage import log_store
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
@@ -141,7 +142,7 @@ def test_starting_coordinator_keeps_entries_that_wait_for_another_stream(
     cluster.stop_nodes(*COORDINATORS)
     lengths = dict.fromkeys(range(1, 9), 20)
     entries = [
-        Entry(stream, index, records.encode_entry(records.Payload(bytes(1000)), dependencies))
+        Entry(stream, index, encode_entry(records.Payload(bytes(1000)), dependencies))
         for stream, length in lengths.items()
         for dependencies in [{other: lengths[other] for other in range(1, stream)}]
         for index in range(length)

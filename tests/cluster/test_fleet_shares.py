@@ -8,6 +8,7 @@ from cluster_harness import ScriptedWorker, ThreadCluster, create_spec
 from fake_engine import Behavior
 
 from forkhunt.cluster import records, tasks
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
 from forkhunt.cluster.coordinator.scheduling.shares import Shares
@@ -123,7 +124,7 @@ def test_reruns_on_blocked_builds_leave_most_of_an_executor_to_their_search(clus
     worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "bug")
     for _ in range(tuning.MIN_CONFIRMATION_COUNT):
         worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
-    batches = tasks.create_hit_batches(b"%d" % index for index in range(20 * tasks.MAX_BATCH_LENGTH))
+    batches = create_hit_batches(b"%d" % index for index in range(20 * tasks.MAX_BATCH_LENGTH))
     worker.submit_outcome(earlier_unit, tasks.Explored(PASSED.result, hit_batches=batches))
     assert run_tasks(worker, 13)["explore"] == 9
 

@@ -13,6 +13,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster import records
 from forkhunt.cluster.admin.backup import create_backup
 from forkhunt.cluster.admin.campaigns import load_spec
+from forkhunt.cluster.entries import decode_entry, encode_entry
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.bundle import read_bundle
@@ -90,11 +91,9 @@ def test_later_start_replaces_only_the_labels_that_it_has(cluster, tmp_path):
 
     create_backup(cluster.config, "admin", tmp_path / "backup")
     entries = read_entries(tmp_path / "backup")
-    [start] = (
-        item for item in entries if isinstance(records.decode_entry(item).record, records.CampaignStarted)
-    )
+    [start] = (item for item in entries if isinstance(decode_entry(item).record, records.CampaignStarted))
     concurrent = records.CampaignLabeled(campaign, Labels("v2.2"), 2)
-    entries.append(Entry(1, 0, records.encode_entry(concurrent, {start.stream: start.index + 1})))
+    entries.append(Entry(1, 0, encode_entry(concurrent, {start.stream: start.index + 1})))
     for seed in range(6):
         state = replay_entries(random.Random(seed).sample(entries, len(entries)))
         assert state.campaigns[campaign].spec.labels == Labels("v2.2")

@@ -8,11 +8,12 @@ from cluster_harness import ScriptedWorker, is_background_check
 from fake_engine import Behavior
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.model.work import ExploreResult, Statistics
 
 
 def submit_hit(cluster, unit, scenario: bytes) -> None:
-    batches = tasks.create_hit_batches([scenario])
+    batches = create_hit_batches([scenario])
     outcome = tasks.Explored(ExploreResult(Statistics()), is_final=False, hit_batches=batches)
     ScriptedWorker(cluster).submit_outcome(unit, outcome)  # The worker of `unit` keeps its lease.
 

@@ -10,6 +10,7 @@ from fake_engine import Behavior
 from msgspec import structs
 
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.batches import decompress_items
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.worker import results
 from forkhunt.model.finding import Report
@@ -51,7 +52,7 @@ def create_failing_engine(protocol, builds):
 def list_scenarios(outcome):
     text = msgspec.json.encode(outcome)
     batches = getattr(outcome, "hit_batches", ())
-    hits = {hit for batch in batches for hit in tasks.decompress_items(batch.data)}
+    hits = {hit for batch in batches for hit in decompress_items(batch.data)}
     return hits | {scenario for scenario in SCENARIOS if msgspec.json.encode(scenario) in text}
 
 

@@ -4,7 +4,8 @@ import asyncio
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
-from forkhunt.cluster.records import Payload, encode_entry
+from forkhunt.cluster.entries import encode_entry
+from forkhunt.cluster.records import Payload
 from forkhunt.cluster.streams import Entry
 
 READ_COUNT = 200

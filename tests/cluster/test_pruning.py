@@ -26,6 +26,7 @@ from forkhunt.cluster.coordinator.http import pruning as http_pruning
 from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.coordinator.replication import builds as build_cache
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.entries import decode_entry, encode_entry, is_pruned_entry
 from forkhunt.cluster.storage import maintenance, node, pruning, sealing
 from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.cluster.transport.blobs import BlobStore
@@ -73,7 +74,7 @@ def prune(cluster, older_than_s=0):
 
 
 def list_bulk_owners(cluster, name="storage-0"):
-    stored = (records.decode_entry(entry).record for entry in cluster.inspect_storage(name).entries)
+    stored = (decode_entry(entry).record for entry in cluster.inspect_storage(name).entries)
     return set(filter(None, map(pruning.find_bulk_owner, stored)))
 
 
@@ -135,7 +136,7 @@ def test_pruned_builds_are_never_clean(cluster):
     ]
     entries = cluster.inspect_storage("storage-0").entries
     lengths = {entry.stream: entry.index + 1 for entry in entries}
-    entries += [Entry(7, index, records.encode_entry(record, lengths)) for index, record in enumerate(late)]
+    entries += [Entry(7, index, encode_entry(record, lengths)) for index, record in enumerate(late)]
     state = replay_entries(entries)
     assert [get_codes(evaluate_gate(state, item)) for item in state.campaigns.values()] == [{"retired"}] * 2
 
@@ -150,7 +151,7 @@ def test_any_subset_of_the_freed_records_gives_one_state(cluster):
     originals = {(entry.stream, entry.index): entry for entry in cluster.inspect_storage("storage-0").entries}
     prune(cluster)
     entries, generator, views = cluster.inspect_storage("storage-0").entries, random.Random(1), []
-    assert sum(map(records.is_pruned_entry, entries)) > 5
+    assert sum(map(is_pruned_entry, entries)) > 5
     for share in (0, 1, *[0.5] * 30):
         mixed = [
             originals.get((item.stream, item.index), item) if generator.random() < share else item

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from test_reruns import collect_reruns, read_scenarios
 
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.http import views
 from forkhunt.cluster.coordinator.replication import checkpoint
@@ -250,7 +251,7 @@ def test_hits_that_two_coordinators_store_at_once_are_rerun_once(cluster, worker
     campaign = worker.run_clean_campaign()
     cluster.start_campaign(fake_engine.Behavior(salt=1), scenario_limit=1)
     unit = worker.take_task(tasks.ExploreTask)
-    batches = tasks.create_hit_batches([b"hit"])
+    batches = create_hit_batches([b"hit"])
     outcome = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)), hit_batches=batches)
     barrier, append_payload = threading.Barrier(2, timeout=TIMEOUT_S), ReplicatedLog.append_payload
 

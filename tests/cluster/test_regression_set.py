@@ -18,12 +18,14 @@ from benchmarks.memory_cluster import MemoryCluster
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin import gate_reports
 from forkhunt.cluster.admin import text as cluster_text
+from forkhunt.cluster.batches import decompress_items, hash_hit_class, select_scenarios
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.segments import IdSet
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.entries import decode_entry, get_payload_data
 from forkhunt.cluster.worker import results
 from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Observations, Statistics
 
@@ -33,7 +35,7 @@ FIXTURES = Path(__file__).parent / "fixtures"
 
 def list_records(cluster: ThreadCluster, record_type: type) -> list:
     entries = max((cluster.inspect_storage(f"storage-{index}").entries for index in range(3)), key=len)
-    decoded = (records.decode_entry(entry).record for entry in entries)
+    decoded = (decode_entry(entry).record for entry in entries)
     return [record for record in decoded if isinstance(record, record_type)]
 
 
@@ -60,8 +62,8 @@ class Releases(MemoryCluster):
         self.hits: dict[bytes, str] = {}
 
     def read_scenarios(self, task: tasks.RerunTask) -> list[bytes]:
-        payloads = [records.get_payload_data(self.log.records[index]) for _, index in task.batches]
-        return tasks.select_scenarios(task, payloads)
+        payloads = [get_payload_data(self.log.records[index]) for _, index in task.batches]
+        return select_scenarios(task, payloads)
 
     def run_task(self, assignment: tasks.Assignment) -> tuple[tasks.Outcome, float]:
         if isinstance(task := assignment.task, tasks.AnalyzeTask):
@@ -212,7 +214,7 @@ def test_each_release_keeps_some_hits_of_a_full_class_until_twice_its_limit(smal
         releases.search_release(release, *[create_outcome(f"{release}.{unit}.", a=80) for unit in range(3)])
         counts.append(
             sum(
-                record.hit_classes.count(tasks.hash_hit_class("bug", "a"))
+                record.hit_classes.count(hash_hit_class("bug", "a"))
                 for record in releases.log.records
                 if isinstance(record, records.HitsKept)
             )
@@ -322,7 +324,7 @@ def test_real_workers_omit_the_hits_of_a_full_class_and_verdicts_count_them(
 def test_hits_that_an_earlier_release_omitted_need_one_waiver_for_all_builds():
     """`create_omitted_hits_fixture.py` ran on 7df98ba. Its second campaign has waived the first's hits."""
     entries = read_entries(FIXTURES / "omitted-hits-7df98ba")
-    all_records = [records.decode_entry(entry).record for entry in entries]
+    all_records = [decode_entry(entry).record for entry in entries]
     [waiver] = (item.decision for item in all_records if isinstance(item, records.DecisionMade))
     omitted_count = sum(item.hits.hit_count for item in all_records if isinstance(item, records.HitsOmitted))
     releases = Releases()
@@ -335,7 +337,7 @@ def test_hits_that_an_earlier_release_omitted_need_one_waiver_for_all_builds():
         if isinstance(task := assignment.task, tasks.RerunTask) and task.batch_kind == "hits":
             positions = [(entry.stream, entry.index) for entry in entries]
             payloads = [all_records[positions.index(position)].data for position in task.batches]
-            rerun_counts[task.build_set] += len(tasks.select_scenarios(task, payloads))
+            rerun_counts[task.build_set] += len(select_scenarios(task, payloads))
         return run_task(assignment)
 
     campaign = releases.start_campaign(spec := create_release_spec(1))
@@ -378,7 +380,7 @@ def test_samples_that_find_nothing_new_stop_growing_the_state(monkeypatch):
 
 
 def test_size_of_a_result_does_not_depend_on_the_hits_of_full_classes():
-    limits = tasks.ResultLimits(full_classes=(tasks.hash_hit_class("bug", "a"), tasks.UNCLASSIFIED))
+    limits = tasks.ResultLimits(full_classes=(hash_hit_class("bug", "a"), tasks.UNCLASSIFIED))
     observations = Observations(hit_scenarios=(b"x",))
     outcomes = [
         msgspec.structs.replace(create_outcome(a=count, b=1), observations=observations)
@@ -387,7 +389,7 @@ def test_size_of_a_result_does_not_depend_on_the_hits_of_full_classes():
     packed = [results.pack_part(item, limits) for item in outcomes]
     assert len({len(msgspec.json.encode(item)) for item in packed}) == 1
     assert [item.omitted_count for item in packed] == [1001, 9001]
-    assert [tasks.decompress_items(batch.data) for batch in packed[0].hit_batches] == [[b"b-0"]]
+    assert [decompress_items(batch.data) for batch in packed[0].hit_batches] == [[b"b-0"]]
 
 
 def test_samples_of_frequent_classes_become_rare_and_never_displace_a_new_class():

@@ -10,6 +10,7 @@ from cluster_harness import TIMEOUT_S, create_spec, get_codes
 
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage.messages import ExchangeReply
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport import peers
@@ -49,7 +50,7 @@ def test_upload_to_a_server_that_stopped_reading_times_out(cluster, monkeypatch)
 
 
 def test_coordinator_that_replays_a_long_log_does_not_blame_storage():
-    data = records.encode_entry(records.Payload(b""), {})
+    data = encode_entry(records.Payload(b""), {})
 
     class LongLogNode(int):
         async def post(self, path, request, reply_type):

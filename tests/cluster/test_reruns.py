@@ -11,6 +11,7 @@ from cluster_harness import ScriptedWorker, ThreadCluster, create_spec, get_code
 from fake_engine import Behavior
 
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.batches import compress_items, decompress_items, select_scenarios
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder
@@ -38,7 +39,7 @@ def get_statuses(cluster: ThreadCluster, campaign: str) -> dict[str, str | None]
 
 def read_scenarios(cluster: ThreadCluster, task: tasks.RerunTask) -> list[bytes]:
     payloads = [cluster.read_payload(task, position) for position in task.batches]
-    return tasks.select_scenarios(task, payloads)
+    return select_scenarios(task, payloads)
 
 
 def collect_reruns(cluster: ThreadCluster, worker: ScriptedWorker, campaign: str) -> list[bytes]:
@@ -82,7 +83,7 @@ def record_submitted_hits(monkeypatch: pytest.MonkeyPatch, forces_hedge: bool) -
         if isinstance(task, tasks.ExploreTask) and isinstance(outcome, tasks.Explored):
             counts = hits.setdefault(task.campaign, Counter())
             for batch in outcome.hit_batches:
-                counts.update(tasks.decompress_items(batch.data))
+                counts.update(decompress_items(batch.data))
             # A candidate is stored once, under its id.
             counts |= Counter(candidate.scenario for candidate in outcome.result.candidates)
             if forces_hedge and outcome.hit_batches:
@@ -257,7 +258,7 @@ def test_every_scenario_is_owed_until_it_has_run_in_any_order_of_completions(tmp
     builds, payloads, covered, issued = state.builds["1"], {}, set(), []
 
     def list_scenarios(task):
-        return tasks.select_scenarios(task, [payloads[position] for position in task.batches])
+        return select_scenarios(task, [payloads[position] for position in task.batches])
 
     kept = set()
     for index in range(200):
@@ -265,7 +266,7 @@ def test_every_scenario_is_owed_until_it_has_run_in_any_order_of_completions(tmp
         if action == 0:
             position, length = (generator.choice([3, 4]), index), generator.randint(1, 20)
             kept.update(scenarios := [b"%d-%d" % (index, number) for number in range(length)])
-            payloads[position] = msgspec.msgpack.encode(tasks.compress_items(scenarios))
+            payloads[position] = msgspec.msgpack.encode(compress_items(scenarios))
             apply_record(state, position, records.HitsKept("0", position, length))
         elif action == 1 and (open_tasks := list(reruns.find_reruns(state, builds, (), size))):
             issued.append(generator.choice(open_tasks))

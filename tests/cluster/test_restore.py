@@ -17,10 +17,12 @@ from fake_engine import Behavior, create_cause, create_reproduction
 
 from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.scheduling import results
 from forkhunt.cluster.coordinator.state.rerun_ranges import parse_task_id
+from forkhunt.cluster.entries import decode_entry, encode_entry
 from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport.errors import RequestError
@@ -37,7 +39,7 @@ from forkhunt.model.work import (
 )
 
 LOST_STREAM = 7
-LOST_ENTRY = Entry(LOST_STREAM, 0, records.encode_entry(records.Payload(b""), {}))
+LOST_ENTRY = Entry(LOST_STREAM, 0, encode_entry(records.Payload(b""), {}))
 
 
 class Restore(NamedTuple):
@@ -136,7 +138,7 @@ def test_orphans_are_applied_when_the_lost_record_returns(cluster, worker, tmp_p
 def test_loss_after_the_restore_is_still_refused(cluster, worker, tmp_path):
     restore = restore_beside_survivor(cluster, worker, tmp_path)
     dependencies = {**cluster.admin.get_health().lengths, 9: 1}
-    store_entry(cluster, Entry(8, 0, records.encode_entry(records.Payload(b""), dependencies)))
+    store_entry(cluster, Entry(8, 0, encode_entry(records.Payload(b""), dependencies)))
     with pytest.raises(UnavailableError, match="depend on"):
         cluster.admin.get_verdict(restore.clean_campaign)
 
@@ -145,10 +147,10 @@ def test_finding_whose_scenario_is_lost_is_not_listed(cluster, worker, tmp_path)
     restore = restore_beside_survivor(cluster, worker, tmp_path)
     stop_after_repair(cluster)
     survivor = cluster.directory / "storage-2"
-    stored = [records.decode_entry(entry).record for entry in read_entries(survivor)]
+    stored = [decode_entry(entry).record for entry in read_entries(survivor)]
     saved = next(record for record in stored if isinstance(record, records.OccurrenceSaved))
     occurrence = msgspec.structs.replace(saved.occurrence, finding="finding-0", original=(LOST_STREAM, 0))
-    orphan = records.encode_entry(msgspec.structs.replace(saved, occurrence=occurrence), {LOST_STREAM: 1})
+    orphan = encode_entry(msgspec.structs.replace(saved, occurrence=occurrence), {LOST_STREAM: 1})
     cluster.start_nodes(*STORAGE_NODES, *COORDINATORS)
     cluster.wait_until_ready()
     store_entry(cluster, Entry(8, 0, orphan))
@@ -191,7 +193,7 @@ def test_rerun_does_not_complete_the_earlier_range_whose_result_a_restore_has_lo
     unit, empty = worker.take_task(tasks.ExploreTask), tasks.Explored(ExploreResult(Statistics()))
 
     def keep_hit(scenario):
-        batches = tasks.create_hit_batches([scenario])
+        batches = create_hit_batches([scenario])
         outcome = msgspec.structs.replace(empty, is_final=False, hit_batches=batches)
         ScriptedWorker(cluster).submit_outcome(unit, outcome)
 

@@ -10,6 +10,7 @@ from test_restore import store_entry
 from forkhunt.cluster import records, tasks
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling import planner
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.streams import Entry
 
 
@@ -77,5 +78,5 @@ def test_unit_that_a_cut_off_coordinator_saves_late_leaves_its_campaign_settled(
     worker.poll_tasks(0)
     cluster.wait_until_settled(campaign)
     late = msgspec.structs.replace(unit, id=planner.compute_unit_id(campaign, stream, 0))
-    store_entry(cluster, Entry(stream, 0, records.encode_entry(records.UnitIssued(late, 0.0), dependencies)))
+    store_entry(cluster, Entry(stream, 0, encode_entry(records.UnitIssued(late, 0.0), dependencies)))
     assert cluster.admin.get_campaign(campaign).is_settled

@@ -14,6 +14,7 @@ from forkhunt.cluster import api, records, tasks
 from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import quorum
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage import log_store, maintenance
 from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
 from forkhunt.cluster.streams import Entry
@@ -42,7 +43,7 @@ def send_entries(cluster: ThreadCluster, name: str, entries: list[Entry]) -> Non
 
 def create_restore_entry(stream: int, index: int, dependencies: dict[int, int]) -> Entry:
     record = records.BackupRestored(f"restore-{stream}-{index}", 0.0)
-    return Entry(stream, index, records.encode_entry(record, dependencies))
+    return Entry(stream, index, encode_entry(record, dependencies))
 
 
 def damage_entries(cluster: ThreadCluster, name: str, condition: str) -> None:

@@ -25,6 +25,7 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.admin.backup import create_backup
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import log
+from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage import maintenance, server
 from forkhunt.cluster.storage.messages import PullReply, PullRequest
 from forkhunt.cluster.streams import Entry
@@ -95,7 +96,7 @@ def test_write_back_of_many_large_entries_stays_within_the_request_limit(stopped
     cluster.start_nodes(*STORAGE_NODES)
     cluster.wait_until_ready()
     cluster.stop_nodes("storage-2")
-    data = records.encode_entry(records.Payload(bytes(1500)), {})
+    data = encode_entry(records.Payload(bytes(1500)), {})
     for stream in range(1, 11):
         send_entries(cluster, "storage-0", [Entry(stream, 0, data)])
     cluster.start_nodes("coordinator-0")

@@ -19,6 +19,7 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
 from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
+from forkhunt.cluster.entries import decode_entry, encode_entry
 from forkhunt.cluster.storage.builds import find_build_references
 from forkhunt.cluster.storage.log_store import LogStore
 from forkhunt.cluster.streams import Entry
@@ -71,7 +72,7 @@ def test_fixtures_have_every_record_type():
         *read_entries(EVENTS),
         *read_entries(LABELS),
     ]
-    record_types = {type(records.decode_entry(entry).record) for entry in entries}
+    record_types = {type(decode_entry(entry).record) for entry in entries}
     assert record_types == set(typing.get_args(records.LogRecord))
 
 
@@ -97,7 +98,7 @@ def test_stored_events_ticket_and_function_hashes_are_read():
 
 
 def decode_record(**fields):
-    return records.decode_entry(Entry(1, 0, msgspec.msgpack.encode([1, {}, fields]))).record
+    return decode_entry(Entry(1, 0, msgspec.msgpack.encode([1, {}, fields]))).record
 
 
 @pytest.mark.parametrize(
@@ -177,9 +178,9 @@ def test_repeated_records_change_no_verdict_or_count(directory, seed):
     original = [entry for entry in entries if entry.stream == writer]
     copies = []
     for entry in original:
-        record = records.decode_entry(entry).record
+        record = decode_entry(entry).record
         if not isinstance(record, records.UnitIssued):
-            copies.append(Entry(0, len(copies), records.encode_entry(record, {writer: entry.index + 1})))
+            copies.append(Entry(0, len(copies), encode_entry(record, {writer: entry.index + 1})))
     mixed = sorted([*entries, *copies], key=lambda _: generator.random())
 
     actual = replay_entries(mixed)
@@ -203,14 +204,14 @@ def test_checkpoint_keeps_closures_and_the_reasons_of_earlier_releases():
 
 def test_large_entries_are_compressed_and_storage_still_finds_the_builds_of_a_large_campaign():
     payload = records.Payload(bytes(100_000))
-    data = records.encode_entry(payload, {})
-    assert len(data) < 1000 and records.decode_entry(Entry(1, 0, data)).record == payload
+    data = encode_entry(payload, {})
+    assert len(data) < 1000 and decode_entry(Entry(1, 0, data)).record == payload
 
     builds = {f"client{index}": api.BuildReference(f"{index:064}", "wasm") for index in range(32)}
     record = records.CampaignStarted(
         "id", "builds", api.CampaignSpec(api.BuildSet("fake", 1, builds)), "", 0.0
     )
-    assert len(find_build_references([Entry(1, 0, records.encode_entry(record, {}))])) == len(builds)
+    assert len(find_build_references([Entry(1, 0, encode_entry(record, {}))])) == len(builds)
 
 
 def test_damaged_checkpoint_is_ignored():

@@ -10,6 +10,7 @@ import pytest
 
 from benchmarks.memory_cluster import MemoryCluster
 from forkhunt.cluster import api, records, tasks
+from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.http import monitoring
 from forkhunt.cluster.coordinator.scheduling import policy
@@ -41,7 +42,7 @@ def run_task(assignment, bug=None, hit_count=0):
         case tasks.ExploreTask():
             candidates = (fake_engine.create_reproduction(bug.encode(), bug),) if bug else ()
             result = ExploreResult(fake_engine.create_statistics(4), candidates=candidates)
-            batches = tasks.create_hit_batches(f"{task.id} {index}".encode() for index in range(hit_count))
+            batches = create_hit_batches(f"{task.id} {index}".encode() for index in range(hit_count))
             return tasks.Explored(result, hit_batches=batches), 3.0
         case tasks.AnalyzeTask():
             minimized = fake_engine.create_reproduction(b"minimized", bug, 2)

@@ -9,6 +9,7 @@ from fake_engine import Behavior
 from msgspec import structs
 
 from forkhunt.cluster import api, tasks
+from forkhunt.cluster.batches import select_scenarios
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.code_path import CodePath
@@ -160,7 +161,7 @@ def list_rerun_scenarios(cluster, worker, campaign, *reports):
         for task in worker.poll_tasks():
             if isinstance(task, tasks.RerunTask):
                 payloads = [cluster.read_payload(task, position) for position in task.batches]
-                scenarios.update(tasks.select_scenarios(task, payloads))
+                scenarios.update(select_scenarios(task, payloads))
             if is_background_check(task):
                 worker.complete_check(task, reports=reports)
     return scenarios

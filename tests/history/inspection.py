@@ -16,6 +16,7 @@ import msgspec
 
 from forkhunt.cluster import records
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.entries import decode_entry
 from forkhunt.cluster.streams import Entry, intersect_lengths, unite_lengths
 from forkhunt.model.work import AuditSample
 from history.disks import BUILDS_NAME, DATABASE_NAME, SEGMENTS_NAME
@@ -101,7 +102,7 @@ def _read_segments(directory: Path, stream: int) -> Iterator[tuple[int, int]]:
 
 def _is_freeable(entry: Entry) -> bool:
     """Test whether a prune may free `entry`, or has done so."""
-    match record := records.decode_entry(entry).record:
+    match record := decode_entry(entry).record:
         case records.Payload(data=data):
             with suppress(msgspec.DecodeError):
                 return msgspec.msgpack.encode(msgspec.msgpack.decode(data, type=AuditSample)) == data

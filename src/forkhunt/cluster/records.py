@@ -1,15 +1,12 @@
-"""The stored records. A change that old data cannot be decoded under needs a new `RECORD_VERSION`."""
+"""The stored records. A change that old data cannot be decoded under needs a new version in entries.py."""
 
 import hashlib
 from typing import Final, Literal
 
-import msgspec
-import zstandard
-
 from forkhunt.cluster.api import CampaignSpec, Decision
-from forkhunt.cluster.check_records import CheckFinished, CheckRecord
+from forkhunt.cluster.check_records import CheckRecord
 from forkhunt.cluster.event_api import EventKind, EventStatus
-from forkhunt.cluster.streams import Entry, Lengths, Position
+from forkhunt.cluster.streams import Lengths, Position
 from forkhunt.cluster.tasks import (
     AnalyzeTask,
     AuditTask,
@@ -20,18 +17,15 @@ from forkhunt.cluster.tasks import (
     ScenarioTask,
 )
 from forkhunt.cluster.timeline import Timeline
-from forkhunt.files.migrations import decode_stored
 from forkhunt.model.campaign import Labels
 from forkhunt.model.code_path import CodePath
 from forkhunt.model.coverage import Coverage
-from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Cause, ReportForm, ReportKind
 from forkhunt.model.fixes import FixResult
 from forkhunt.model.scenario import Record
 from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import CorpusEntry, Statistics
 
-RECORD_VERSION: Final = 1
 # Rises whenever a recheck, a rerun or the run of a submitted scenario can find more than it did. Those of an
 # earlier `check_version` then run again, as do the reports that did not block
 # (coordinator/state/migrations.py).
@@ -39,8 +33,6 @@ CHECK_VERSION: Final = 5
 # Before this version, reruns tested the fixes of reports and stored their reasons as text, a majority named
 # the client of a report, and the waiver of a failure covered other scenarios.
 FIRST_CLOSURE_CHECK_VERSION: Final = 5
-# A larger entry holds scenarios, and is stored as a Zstandard frame.
-MAX_PLAIN_ENTRY_SIZE: Final = 2048
 
 CloseReason = Literal["duration", "scenarios", "core_hours", "stopped", "failures"]
 
@@ -542,59 +534,6 @@ LogRecord = (
 )
 
 
-class Envelope(msgspec.Struct, array_like=True):
-    """`dependencies` holds the streams that the writer has read further since its previous entry."""
-
-    version: Literal[1]
-    dependencies: Lengths
-    record: LogRecord
-
-
-PRUNED_RECORD: Final = Payload(b"")
-_PRUNED_SUFFIX: Final = msgspec.msgpack.encode(PRUNED_RECORD)
-_decoder: Final = msgspec.msgpack.Decoder(Envelope)
-
-
-def encode_entry(record: LogRecord, dependencies: Lengths) -> bytes:
-    """Return the data of a log entry. Raises `ValidationError` for one that no reader could decode."""
-    data = msgspec.msgpack.encode(Envelope(RECORD_VERSION, dependencies, record))
-    _decoder.decode(data)
-    # Storage nodes find the builds that they need by searching the entries for these records' tags.
-    is_plain = len(data) <= MAX_PLAIN_ENTRY_SIZE or isinstance(
-        record, CampaignStarted | CheckFinished | LogPruned
-    )
-    return data if is_plain else zstandard.compress(data, 1)
-
-
-def encode_pruned_entry(dependencies: Lengths) -> bytes:
-    """Return the data that replaces a freed entry. Later entries of its stream rely on `dependencies`."""
-    return encode_entry(PRUNED_RECORD, dependencies) if dependencies else b""
-
-
-def is_pruned_entry(entry: Entry) -> bool:
-    """Test whether `entry` is a result of `encode_pruned_entry`, or a tombstone."""
-    return not entry.data or entry.data.endswith(_PRUNED_SUFFIX)
-
-
 def hash_kept_id(item_id: str) -> int:
     """Return the hash for `LogPruned`. A collision only keeps more."""
     return int.from_bytes(hashlib.sha256(item_id.encode()).digest()[:7])
-
-
-def get_payload_data(record: LogRecord) -> bytes:
-    """Return the MessagePack data that a reference to the position of `record` means, or nothing."""
-    return record.data if isinstance(record, Payload) else b""
-
-
-def decode_entry(entry: Entry) -> Envelope:
-    """Return the content of `entry`. An unknown record is never skipped: it could forbid `clean`."""
-    if not entry.data:
-        return Envelope(RECORD_VERSION, {}, PRUNED_RECORD)
-    try:
-        is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
-        data = zstandard.decompress(entry.data) if is_compressed else entry.data
-        return decode_stored(data, Envelope)
-    except (msgspec.DecodeError, zstandard.ZstdError) as error:
-        raise UnavailableError(
-            f"entry {entry.index} of stream {entry.stream} needs a later release of forkhunt: {error}"
-        ) from None

@@ -16,6 +16,7 @@ import zstandard
 from forkhunt.cluster import records
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.entries import decode_entry, encode_entry, is_pruned_entry
 from forkhunt.cluster.host import disk
 from forkhunt.cluster.storage.builds import download_build, find_build_references
 from forkhunt.cluster.storage.database import RESTORE_STAGING_NAME, open_database
@@ -74,7 +75,7 @@ class _References:
             if retention := find_retention(entry):
                 self._retention = max(self._retention, retention, key=lambda item: item.generation)
             if digests := find_build_references([entry]):
-                record = records.decode_entry(entry).record
+                record = decode_entry(entry).record
                 build_set = record.build_set if isinstance(record, records.CampaignStarted) else ""
                 self._builds.update((digest, (entry.stream, entry.index), build_set) for digest in digests)
             # Only the search of a damaged entry can fail, and its recordings cannot be read in any case.
@@ -83,7 +84,7 @@ class _References:
                 data = zstandard.decompress(entry.data) if is_compressed else entry.data
                 self._parts.update(find_part_digests(data))
                 if any(tag in data for tag in EVIDENCE_TAGS) and (
-                    owner := find_evidence_owner(records.decode_entry(entry).record)
+                    owner := find_evidence_owner(decode_entry(entry).record)
                 ):
                     self._evidence_indexes[owner, entry.stream] = entry.index
 
@@ -146,7 +147,7 @@ def restore_backup(backup: Path, directory: Path) -> str:
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{backup / MANIFEST_NAME}: {error}") from None
     record = records.BackupRestored(f"restore-{secrets.token_hex(8)}", manifest.created_at)
-    entry = Entry(create_stream_id(), 0, records.encode_entry(record, manifest.lengths))
+    entry = Entry(create_stream_id(), 0, encode_entry(record, manifest.lengths))
     with _report_corruption(backup), _stage_restore(directory) as staging:
         names = [DATABASE_NAME, *(f"builds/{Path(digest).name}" for digest in manifest.builds)]
         if manifest.version > 1:
@@ -252,7 +253,7 @@ async def _copy_entries(
         entries = await _call_any_node(nodes, read_page)
         log.append_entries(entries)
         references.add_entries(entries)
-        has_pruned_entry = has_pruned_entry or any(map(records.is_pruned_entry, entries))
+        has_pruned_entry = has_pruned_entry or any(map(is_pruned_entry, entries))
         await sealer.seal_entries()
     return has_pruned_entry
 

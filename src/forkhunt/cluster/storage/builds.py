@@ -9,6 +9,7 @@ from typing import Final
 
 from forkhunt.cluster import records
 from forkhunt.cluster.check_records import CheckFinished
+from forkhunt.cluster.entries import decode_entry
 from forkhunt.cluster.storage.inventory import BuildInventory
 from forkhunt.cluster.storage.retention import Retention, find_retention
 from forkhunt.cluster.streams import Entry, Position
@@ -31,7 +32,7 @@ def find_build_references(entries: Iterable[Entry]) -> set[str]:
     for entry in entries:
         # The search for the tag spares decoding all other records.
         if any(tag in entry.data for tag in INSPECTED_TAGS):
-            record = records.decode_entry(entry).record
+            record = decode_entry(entry).record
             if isinstance(record, records.CampaignStarted):
                 digests.update(build.digest for build in record.spec.build_set.builds.values())
             elif isinstance(record, CheckFinished) and record.items:

@@ -16,6 +16,7 @@ import zstandard
 
 from forkhunt.cluster import records
 from forkhunt.cluster.check_records import CheckAdvanced, CheckFinished, CheckStarted, CheckTaskFailed
+from forkhunt.cluster.entries import decode_entry, encode_pruned_entry
 from forkhunt.cluster.storage.builds import BuildReplica
 from forkhunt.cluster.storage.log_replica import LogReplica
 from forkhunt.cluster.storage.retention import Retention, find_evidence_owner
@@ -157,15 +158,15 @@ class Pruner:
         for count, entry in enumerate(content.find_entries(_TAGS), 1):
             if not retention.covers_position((entry.stream, entry.index)):
                 continue
-            envelope = records.decode_entry(entry)
+            envelope = decode_entry(entry)
             self._classify_builds(record := envelope.record, retention, needed, candidates)
             if (bulk_owner := find_bulk_owner(record)) and not retention.keeps_id(bulk_owner):
-                replacements[entry.index] = records.encode_pruned_entry(envelope.dependencies)
+                replacements[entry.index] = encode_pruned_entry(envelope.dependencies)
                 if isinstance(record, records.TaskAdded) and isinstance(record.task, AuditTask):
                     stream, index = record.task.sample
                     if stream == segment.stream and segment.start <= index < entry.index:
-                        dependencies = records.decode_entry(content.get_entry(index)).dependencies
-                        replacements[index] = records.encode_pruned_entry(dependencies)
+                        dependencies = decode_entry(content.get_entry(index)).dependencies
+                        replacements[index] = encode_pruned_entry(dependencies)
             if count % STEP_ENTRY_COUNT == 0:
                 await asyncio.sleep(0)
         if replacements:
@@ -195,7 +196,7 @@ class Pruner:
                 if not (entries := store.read_stream(stream, index, STEP_SIZE // 4)):
                     raise UnavailableError(f"entry {index} of stream {stream} awaits its repair")
                 for entry in entries:
-                    record = records.decode_entry(entry).record
+                    record = decode_entry(entry).record
                     if retention.covers_position((stream, entry.index)):
                         self._classify_builds(record, retention, needed, candidates)
                     else:

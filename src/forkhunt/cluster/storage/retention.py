@@ -3,7 +3,8 @@
 from typing import Final
 
 from forkhunt.cluster import records
-from forkhunt.cluster.records import LogPruned, decode_entry, hash_kept_id
+from forkhunt.cluster.entries import decode_entry
+from forkhunt.cluster.records import LogPruned, hash_kept_id
 from forkhunt.cluster.streams import Entry, Position
 from forkhunt.cluster.tasks import AuditTask
 

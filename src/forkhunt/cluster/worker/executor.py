@@ -21,6 +21,7 @@ from typing import BinaryIO, Final, Generic, TypeVar
 import msgspec
 
 from forkhunt.cluster import tasks
+from forkhunt.cluster.batches import select_scenarios
 from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.host.processes import exit_with_parent
 from forkhunt.cluster.worker.jobs import (
@@ -218,7 +219,7 @@ def _call_engine(
             return tasks.Rechecked(engine.verify(verify, dict(sorted(job.old_builds.items()))))
         case tasks.RerunTask():
             rerun = RerunRequest(
-                scenarios=tuple(tasks.select_scenarios(task, job.payloads)[job.part :: task.part_count]),
+                scenarios=tuple(select_scenarios(task, job.payloads)[job.part :: task.part_count]),
                 digests=job.old_digests,
                 is_submitted=task.batch_kind == "submitted",
                 has_shadows=task.batch_kind not in tasks.HIT_KINDS,

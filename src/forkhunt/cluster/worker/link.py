@@ -11,6 +11,7 @@ from typing import Any, Final, TypeVar
 
 import msgspec
 
+from forkhunt.cluster.batches import decompress_items
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.streams import Lengths, covers_lengths
 from forkhunt.cluster.tasks import (
@@ -26,7 +27,6 @@ from forkhunt.cluster.tasks import (
     SourceRequest,
     Submission,
     Task,
-    decompress_items,
     get_inputs,
 )
 from forkhunt.cluster.transport.blobs import BlobStore

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.api import MAX_BODY_SIZE
+from forkhunt.cluster.batches import create_hit_batches, decompress_items, hash_hit_class
 from forkhunt.cluster.tasks import Analyzed, Explored, Failed, HitBatch, Outcome, Rechecked, ResultLimits
 from forkhunt.model.coverage import merge_coverage
 from forkhunt.model.work import CorpusEntry, DuplicateHits, ExploreResult, Observations, Statistics
@@ -27,7 +28,7 @@ def _pack_hits(
     """Return the hits in batches of one cause each, and the number of those that `limits` omit."""
     classes = {"": dict.fromkeys(unclassified, tasks.UNCLASSIFIED)}
     for item in duplicates:
-        hit_class = tasks.hash_hit_class(item.signature, item.hit_class)
+        hit_class = hash_hit_class(item.signature, item.hit_class)
         scenarios = item.ambiguous_scenarios + item.tied_scenarios
         known = classes.setdefault(item.signature, {})
         # A scenario can have hits of several classes, and is kept if any has room.
@@ -37,7 +38,7 @@ def _pack_hits(
     batches: list[HitBatch] = []
     for signature, hits in classes.items():
         kept = [] if limits.omits_hits else [key for key, item in hits.items() if item not in full_classes]
-        batches += tasks.create_hit_batches(kept, signature, hits)
+        batches += create_hit_batches(kept, signature, hits)
         omitted_count += len(hits) - len(kept)
     return tuple(batches), omitted_count
 
@@ -121,10 +122,10 @@ def split_outcome(outcome: Outcome) -> Iterator[Outcome]:
         )
         yield from (structs.replace(_EMPTY_PART, observations=part) for part in parts)
         for batch in batches:
-            hits = tasks.decompress_items(batch.data)
+            hits = decompress_items(batch.data)
             classes = dict(zip(hits, batch.hit_classes, strict=True))
             for group in [hits] if len(batch.data) <= MAX_BODY_SIZE else ([hit] for hit in hits):
-                pieces = tasks.create_hit_batches(group, batch.signature, classes)
+                pieces = create_hit_batches(group, batch.signature, classes)
                 yield structs.replace(_EMPTY_PART, hit_batches=pieces)
         yield rest
 

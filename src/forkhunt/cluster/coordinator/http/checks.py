@@ -13,6 +13,7 @@ from aiohttp import web
 from msgspec import structs
 
 from forkhunt.cluster import api
+from forkhunt.cluster.batches import compress_items
 from forkhunt.cluster.check_api import CHECK_ID_PATTERN, CheckItemDetail, CheckList, CheckSpec, CheckStatus
 from forkhunt.cluster.check_records import CheckFinished, CheckRecord, CheckStarted
 from forkhunt.cluster.config import CHECK_READERS, CHECKERS
@@ -35,7 +36,6 @@ from forkhunt.cluster.tasks import (
     RecheckTask,
     ScenarioTask,
     Submission,
-    compress_items,
 )
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE
 from forkhunt.cluster.transport.errors import RequestError

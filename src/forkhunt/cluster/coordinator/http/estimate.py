@@ -19,7 +19,7 @@ WINDOW_S: Final = 120.0
 # Over a shorter time, the rate is too uneven.
 MIN_WINDOW_S: Final = 30.0
 # Until one has been measured: the CPU seconds of a recheck and of a scenario's rerun on the bundled clients.
-NOMINAL_SECONDS: Final = {get_kind(RecheckTask): 11.0, get_kind(RerunTask): 0.035}
+NOMINAL_SECONDS: Final = {get_kind(RecheckTask): 11.0, get_kind(RerunTask): 0.15}
 
 
 class TimeEstimator:

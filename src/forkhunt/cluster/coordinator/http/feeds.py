@@ -4,13 +4,14 @@ import asyncio
 
 import msgspec
 
+from forkhunt.cluster.batches import compress_items, decompress_items
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import CorpusExtended
 from forkhunt.cluster.streams import Position, covers_lengths
-from forkhunt.cluster.tasks import ExploreTask, FeedPage, FeedRequest, compress_items, decompress_items
+from forkhunt.cluster.tasks import ExploreTask, FeedPage, FeedRequest
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.peers import discard_outcome
 

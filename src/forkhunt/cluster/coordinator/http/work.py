@@ -4,6 +4,7 @@ import logging
 
 import msgspec
 
+from forkhunt.cluster.batches import compress_items
 from forkhunt.cluster.check_api import is_check_id
 from forkhunt.cluster.config import WORKERS
 from forkhunt.cluster.coordinator.http.checks import CheckServer
@@ -29,7 +30,6 @@ from forkhunt.cluster.tasks import (
     SourceLease,
     SourceRequest,
     Submission,
-    compress_items,
     get_inputs,
 )
 from forkhunt.cluster.transport.blobs import DIGEST_ROUTE

@@ -20,7 +20,8 @@ import zstandard
 
 from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
-from forkhunt.cluster.records import CHECK_VERSION, Envelope
+from forkhunt.cluster.entries import Envelope
+from forkhunt.cluster.records import CHECK_VERSION
 from forkhunt.cluster.storage.losses import has_unread_restore
 from forkhunt.cluster.storage.messages import ExchangeReply, ExchangeRequest
 from forkhunt.cluster.streams import covers_lengths, unite_lengths

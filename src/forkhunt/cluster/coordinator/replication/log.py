@@ -18,16 +18,8 @@ import msgspec
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication import quorum
-from forkhunt.cluster.records import (
-    PRUNED_RECORD,
-    BackupRestored,
-    Envelope,
-    LogRecord,
-    Payload,
-    decode_entry,
-    encode_entry,
-    get_payload_data,
-)
+from forkhunt.cluster.entries import PRUNED_RECORD, Envelope, decode_entry, encode_entry, get_payload_data
+from forkhunt.cluster.records import BackupRestored, LogRecord, Payload
 from forkhunt.cluster.storage.losses import TOMBSTONE_DATA, create_loss_entry, has_unread_restore
 from forkhunt.cluster.storage.messages import PAGE_SIZE, ExchangeReply, ExchangeRequest
 from forkhunt.cluster.streams import (

@@ -5,22 +5,13 @@ from collections.abc import Iterable
 from typing import Final
 
 from forkhunt.cluster.api import compute_id
+from forkhunt.cluster.batches import compress_items, decompress_items, hash_hit_class
 from forkhunt.cluster.coordinator.gate.grouping import compute_finding_id
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 from forkhunt.cluster.coordinator.state import regression_set
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import HitsKept, HitsOmitted
-from forkhunt.cluster.tasks import (
-    MAX_BATCH_LENGTH,
-    UNCLASSIFIED,
-    ExploreTask,
-    HitBatch,
-    OmittedHits,
-    Task,
-    compress_items,
-    decompress_items,
-    hash_hit_class,
-)
+from forkhunt.cluster.tasks import MAX_BATCH_LENGTH, UNCLASSIFIED, ExploreTask, HitBatch, OmittedHits, Task
 from forkhunt.model.finding import Report, ReportKind
 
 # The hit class of the scenarios that triage derives from a finding.

@@ -9,6 +9,7 @@ from typing import Any, Final
 from msgspec import Struct, field, msgpack
 
 from forkhunt.cluster.api import BuildSet, CampaignSpec, Decision, compute_id
+from forkhunt.cluster.batches import compress_items
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.activity import ActivityIndex, CampaignIndex
 from forkhunt.cluster.coordinator.state.checks import CheckTable
@@ -30,7 +31,7 @@ from forkhunt.cluster.records import (
     TaskFailed,
 )
 from forkhunt.cluster.streams import Lengths, Position
-from forkhunt.cluster.tasks import FeedSnapshot, Task, compress_items, get_kind
+from forkhunt.cluster.tasks import FeedSnapshot, Task, get_kind
 from forkhunt.cluster.timeline import Timeline
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.campaign import Labels
