@@ -91,7 +91,11 @@ class History(MemoryCluster):
         """Run the rechecks and reruns that the builds of the open `campaign` owe."""
         while reruns.has_tasks(self.state, self.get_builds(campaign)):
             for assignment in self.poll_tasks("machine/0", RERUN_EXECUTOR_COUNT, RERUN_EXECUTOR_COUNT // 2):
-                self.submit_outcome("machine/0", assignment.task, *self.run_task(assignment))
+                outcome, seconds = self.run_task(assignment)
+                if isinstance(outcome, tasks.Explored):
+                    # The units would keep adding analyses of their samples.
+                    outcome = replace(outcome, result=replace(outcome.result, duplicates=()))
+                self.submit_outcome("machine/0", assignment.task, outcome, seconds)
 
     def fill_hit_classes(self, campaign: str, cause_index: int, unit_count: int, hit_size: int) -> None:
         """Run units with a frequent bug, as a large fleet's first seconds do."""
