@@ -2,7 +2,7 @@
 
 Usage: python benchmarks/commands.py [GROUP]... [--repeats 3] [--findings 100000] [--build-mb 500]
 
-The groups are start, local, fixing, large-build, cluster, large-cluster and cold; the default is all of them.
+The groups are start, local, fixing, large-fixing, large-build, cluster, large-cluster and cold.
 Commands that change state run once. Peak memory is that of the command's largest process.
 The last column is the longest time without a line on stderr, which is not a terminal.
 """
@@ -10,7 +10,6 @@ The last column is the longest time without a line on stderr, which is not a ter
 import argparse
 import itertools
 import random
-import re
 import secrets
 import shutil
 import socket
@@ -24,6 +23,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from large_hits import WIDE_BUG, write_wide_hit
 from measurement import Measurement, format_range, measure_command
 
 from forkhunt.builder.build import build_clients
@@ -91,39 +91,25 @@ class Benchmark:
         self.time_command("coverage", "coverage", directory / "run")
         time_once("demo --jobs 4", "demo", "--data-dir", directory / "demo", "--jobs", 4)
 
-    def measure_fixing(self) -> None:
-        """The steps from a finding to its fix, on its witness and on one with 100 heights."""
-        clean = build_clients(self.directory / "clean")
-        faulty = load_spec(self.campaign_path)[1]
-        [client] = (name for name, build in clean.builds.items() if build.digest != faulty[name].digest)
-        native = build_clients(self.directory / "native", bugs=[BUG], runtime="native").builds[client].path
-        repository = create_repository(
-            self.directory / "repository", clean.builds[client].path, faulty[client].path
-        )
-        long_path = self.directory / "long.toml"
-        long_path.write_text(re.sub(r"(?m)^heights = \d+", r"\g<0>00", WITNESS.read_text()))
-        for size, scenario in (("witness", WITNESS), ("long", long_path)):
-            bundle, test = self.directory / f"{size}.bundle", self.directory / f"{size}-test"
-            time_once(f"{size}: simulate", "simulate", self.campaign_path, scenario, "--output", bundle)
-            time_once(f"{size}: minimize", "minimize", bundle, "--output", self.directory / "small.bundle")
-            time_once(f"{size}: replay --builds", "replay", bundle, "--builds", clean.campaign_path)
-            time_once(
-                f"{size}: regression-test export",
-                "regression-test",
-                "export",
-                bundle,
-                "--output-dir",
-                test,
-                "--build",
-                f"{client}={clean.builds[client].path}",
-            )
-            build = clean.builds[client].path
-            time_once(f"{size}: regression-test run", "regression-test", "run", test, "--build", build)
-            options = "--client", client, "--good", "HEAD~29", "--bad", "HEAD", "--repository", repository
-            time_once(
-                f"{size}: bisect, 30 commits", "bisect", bundle, *options, "--command", 'cp build "$OUTPUT"'
-            )
-            time_debug_start(f"{size}: debug, until it listens", bundle, "--build", f"{client}={native}")
+    def measure_fixing(self, bug: str, campaign_path: Path, scenario_path: Path) -> None:
+        """The steps from a finding to its fix. `bug` is in the Go client."""
+        directory = self.directory / bug
+        clean, faulty_path = build_clients(directory / "clean"), load_spec(campaign_path)[1]["go"].path
+        native_path = build_clients(directory / "native", bugs=[bug], runtime="native").builds["go"].path
+        clean_path, bundle, test = clean.builds["go"].path, directory / "hit.bundle", directory / "test"
+        time_once("simulate", "simulate", campaign_path, scenario_path, "--output", bundle)
+        time_once("replay", "replay", bundle)
+        time_once("explain", "explain", bundle)
+        time_once("minimize", "minimize", bundle, "--output", directory / "minimized.bundle")
+        bundle = directory / "minimized.bundle"
+        time_debug_start("debug, until it listens", bundle, "--build", f"go={native_path}")
+        time_once("replay --builds", "replay", bundle, "--builds", clean.campaign_path)
+        options = "--output-dir", test, "--build", f"go={clean_path}"
+        time_once("regression-test export", "regression-test", "export", bundle, *options)
+        time_once("regression-test run", "regression-test", "run", test, "--build", clean_path)
+        repository = create_repository(directory / "repository", clean_path, faulty_path)
+        options = "--client", "go", "--good", "HEAD~29", "--bad", "HEAD", "--repository", repository
+        time_once("bisect, 30 commits", "bisect", bundle, *options, "--command", 'cp build "$OUTPUT"')
 
     def measure_large_build(self) -> None:
         for runtime in ("wasm", "native"):
@@ -408,7 +394,10 @@ def main() -> None:
     groups: dict[str, Callable[[Benchmark], None]] = {
         "start": Benchmark.measure_start,
         "local": Benchmark.measure_local,
-        "fixing": Benchmark.measure_fixing,
+        "fixing": lambda benchmark: benchmark.measure_fixing(BUG, benchmark.campaign_path, WITNESS),
+        "large-fixing": lambda benchmark: benchmark.measure_fixing(
+            WIDE_BUG, *write_wide_hit(benchmark.directory)
+        ),
         "large-build": Benchmark.measure_large_build,
         "cluster": lambda benchmark: benchmark.measure_cluster(10),
         "large-cluster": lambda benchmark: benchmark.measure_cluster(arguments.findings),

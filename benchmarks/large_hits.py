@@ -45,7 +45,8 @@ def write_hit(path: Path, label: str, scenario: Scenario) -> Path:
     return path
 
 
-def time_wide_finding(directory: Path, repeat_count: int) -> None:
+def write_wide_hit(directory: Path) -> tuple[Path, Path]:
+    """Return the paths of a campaign with `WIDE_BUG`, and of a scenario on 64 nodes that diverges."""
     campaign_path, witness = build_bugs(WIDE_BUG, [WIDE_BUG]), load_witness(WIDE_BUG)
     proposer = ProposerChoice(height=1, round=0, nodes=(BYZANTINE_NODE,))
     scenario = structs.replace(
@@ -55,7 +56,11 @@ def time_wide_finding(directory: Path, repeat_count: int) -> None:
         byzantine=(BYZANTINE_NODE,),
         genesis=structs.replace(get_genesis(witness), proposers=(proposer,)),
     )
-    path = write_hit(directory / "wide.toml", WIDE_BUG, delay_witness(scenario, HEIGHT - 1))
+    return campaign_path, write_hit(directory / "wide.toml", WIDE_BUG, delay_witness(scenario, HEIGHT - 1))
+
+
+def time_wide_finding(directory: Path, repeat_count: int) -> None:
+    campaign_path, path = write_wide_hit(directory)
     original, minimized = directory / "original.bundle", directory / "minimized.bundle"
     measure_command([*FORKHUNT, "simulate", campaign_path, path, "--output", original])
     commands = {
