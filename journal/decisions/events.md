@@ -44,6 +44,9 @@ With 27 releases, 16 of them active, and 300 findings without a fix, a pass take
 with 182,500 finished checks in the state. No pass runs while the log is unchanged, and passes take at most 5% of one coordinator's time. That is the second one,
 because the first schedules and the last answers queries.
 
+The first version saved all due events in one pass. On a store with 100,000 findings, the other coordinators then fell so far behind that `campaign start` was refused.
+A pass now saves at most 500 on items.
+
 ## Not done
 
 The alerts were not run in Prometheus. A test evaluates the condition of `ForkhuntNewFinding` on the exported metric.

@@ -7,6 +7,7 @@ from create_checkpoint_fixture import FIXTURES
 from create_fixtures import read_entries, replay_entries
 
 from forkhunt.cluster.coordinator.gate.gate import evaluate_gate
+from forkhunt.cluster.coordinator.http.notifications import announcer as announcer_module
 from forkhunt.cluster.coordinator.http.notifications.announcer import Announcer
 from forkhunt.cluster.coordinator.state.reducer import apply_record
 
@@ -50,3 +51,12 @@ def test_each_finding_and_verdict_is_announced_once(name):
         verdict, latest = evaluate_gate(state, campaign).verdict, state.events.get_latest(campaign.id)
         assert latest.status == verdict if latest else verdict != "blocked"
     assert announce_events(state, 2) == []
+
+
+def test_backlog_is_divided_among_passes(monkeypatch):
+    monkeypatch.setattr(announcer_module, "MAX_ITEM_EVENTS_PER_PASS", 1)
+    state = replay_entries(read_entries(FIXTURES / "version-1"))
+    announcer = Announcer(log := MemoryLog(state, 1), state)
+    for expected_count in (1, 2, 2):
+        asyncio.run(announcer.announce_changes())
+        assert sum(record.kind == "finding" for record in log.records) == expected_count

@@ -22,6 +22,8 @@ from forkhunt.cluster.event_api import EventKind
 from forkhunt.cluster.records import EventAdded
 from forkhunt.cluster.streams import Position
 
+# A store of an earlier release can owe 100,000. Coordinators refuse queries while they read that many.
+MAX_ITEM_EVENTS_PER_PASS: Final = 500
 _FIXED_STATUSES: Final = ("fixed", "closed")
 
 
@@ -31,7 +33,7 @@ class Announcer:
     def __init__(self, log: ReplicatedLog, state: CoordinatorState):
         self._log = log
         self._state = state
-        self._campaign_count = self._subject_count = 0
+        self._campaign_count = self._subject_count = self._event_count = 0
         self._campaign_ids: set[str] = set()
         self._unfixed_ids: set[str] = set()
         # By subject: the position of its latest event from this process.
@@ -48,11 +50,16 @@ class Announcer:
         if not self._campaign_count:
             changed_ids.update(state.finding_ids, state.fixes.culprit_declarations)
         self._add_new_subjects()
+        end_count = self._event_count + MAX_ITEM_EVENTS_PER_PASS
         for item in sorted(changed_ids):
+            if self._event_count >= end_count:
+                break
             if self._append_event(self._find_item_event(item)):
                 changed_ids.discard(item)
             await asyncio.sleep(0)
         for item in sorted(self._unfixed_ids):
+            if self._event_count >= end_count:
+                break
             self._append_event(self._find_fix_event(item))
             await asyncio.sleep(0)
         campaigns = map(state.campaigns.__getitem__, self._campaign_ids)
@@ -200,6 +207,7 @@ class Announcer:
             parents={stream: end for stream, end in events.frontier.items() if stream != self._log.stream},
         )
         self._positions[event.subject] = self._log.append_record(record)
+        self._event_count += 1
         return True
 
     def _has_queued_event(self, subject: str) -> bool:
