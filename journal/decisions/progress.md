@@ -17,4 +17,7 @@ print 86,000 lines in a campaign of 72 hours, and now prints about 4,400.
 | A callback in each slow loop | The slowest stages are single calls: a compilation, a download, one run of daemons. |
 | A timer signal | `replay --timeout` has it, and it would interrupt the system calls of the native runtime. |
 
+I expected a thread to suffice. But the kernel holds the GIL until a crash or the end of the run, so `explain` of 2 million events was still silent for 9 s. The kernel now returns to Python after
+each 0.2 s of work, through the limit that it already tests.
+
 The thread writes to the descriptor, because compilation forks, and a child would inherit a held lock of `sys.stderr`. [The manual](../../docs/performance.md#commands) has the longest silence of each command.

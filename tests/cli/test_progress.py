@@ -8,10 +8,13 @@ import sys
 
 import pytest
 
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli import progress
 from forkhunt.cluster.admin.launcher import initialize_cluster
 from forkhunt.cluster.config import Endpoint
 from forkhunt.files.compilation_listener import mark_compilation
+from forkhunt.files.loading import load_scenario
+from forkhunt.simulator import entries, simulator
 from forkhunt.simulator.publication import publish_observation
 
 
@@ -45,3 +48,15 @@ def test_command_that_waits_prints_to_a_pipe(tmp_path):
                 assert any(re.fullmatch(r"\d+ s: waiting for the verdict\n", line) for line in process.stderr)
             finally:
                 process.kill()
+
+
+@pytest.mark.parametrize("options", [{}, {"work_limit": 2000}, {"stop_event_count": 40}], ids=str)
+def test_kernel_returns_to_python_within_a_run_without_changing_it(clean_simulator, monkeypatch, options):
+    scenario = load_scenario(CLIENTS_DIRECTORY / "bugs" / "lock-round-zero" / "witness.toml")
+    calls, run_kernel = [], entries.run_kernel
+    monkeypatch.setattr(entries, "run_kernel", lambda states: calls.append(1) or run_kernel(states))
+    expected, unsliced_count = clean_simulator.run(scenario, **options), len(calls)
+    monkeypatch.setattr(simulator, "_SLICE_TICKS", 1)
+    result = clean_simulator.run(scenario, **options)
+    assert (result.trace_digest, result.event_count) == (expected.trace_digest, expected.event_count)
+    assert len(calls) > 2 * unsliced_count

@@ -32,7 +32,7 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object 
 
 def print_json(value: object) -> None:
     """Print `value`, which can contain records and paths, as one line of ASCII JSON."""
-    print(json.dumps(msgspec.to_builtins(value, enc_hook=_convert_path)), flush=True)
+    print(_format_json(value), flush=True)
 
 
 def print_text(text: str) -> None:
@@ -42,11 +42,9 @@ def print_text(text: str) -> None:
 
 def print_result(result: object, text: str, as_json: bool) -> None:
     """Print a command's outcome: the JSON object `result`, or else `text`. Call it once, last."""
+    line = _format_json(result) if as_json else escape_text(text)
     with pause_progress():  # A pager can take the text slowly.
-        if as_json:
-            print_json(result)
-        else:
-            print_text(text)
+        print(line, flush=True)
 
 
 def print_progress(text: str) -> None:
@@ -60,6 +58,10 @@ def print_error(message: str, exit_code: int, as_json: bool) -> None:
     print_progress(f"error: {message}")
     if as_json:
         print_json({"error": message, "exit_code": exit_code})
+
+
+def _format_json(value: object) -> str:
+    return json.dumps(msgspec.to_builtins(value, enc_hook=_convert_path))
 
 
 def _convert_path(value: object) -> str:

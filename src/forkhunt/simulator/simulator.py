@@ -19,6 +19,7 @@ from forkhunt.runtimes.work_clock import (
     TICKS_ADDRESS,
     TICKS_PER_WORK,
     charge_work,
+    read_clocks,
     read_startup_work,
     read_work,
     refund_work_on_error,
@@ -41,6 +42,8 @@ from forkhunt.simulator.trace import TraceStep, read_step
 SIMULATOR_VERSION: Final = 3
 MAX_BUILDS: Final = 62
 _EVENT_WORK: Final = 0.05
+# The kernel holds the GIL, so progress and Ctrl-C wait for the end of a slice. It is 0.2 s of work.
+_SLICE_TICKS: Final = 200_000 * TICKS_PER_WORK
 _suppresses_errors: Final = ContextVar("suppresses_errors", default=False)
 
 # Returns the result with more observations. It may read the run's memory only during the call.
@@ -64,6 +67,10 @@ class _RunLimit:
 
     def get_stop_ticks(self) -> int:
         return min(NEVER, self._stop_ticks + (read_startup_work() - self._startup_work) * TICKS_PER_WORK)
+
+    def get_slice_end(self) -> int:
+        """Return the ticks at which the kernel returns to Python next, even if the run goes on."""
+        return min(self.get_stop_ticks(), read_clocks()[0] + _SLICE_TICKS)
 
 
 class Simulator:
@@ -231,7 +238,7 @@ class Simulator:
         traced_node: int | None = None,
     ) -> int:
         memory = run.memory
-        memory["ticks_address"], memory["stop_ticks"] = TICKS_ADDRESS, limit.get_stop_ticks()
+        memory["ticks_address"], memory["stop_ticks"] = TICKS_ADDRESS, limit.get_slice_end()
         first_event = memory["event_count"]
         reason = state.INTERRUPTED
         while reason == state.INTERRUPTED:
@@ -239,9 +246,10 @@ class Simulator:
             if on_step and traced_node in (None, memory["last_node"]) and (step := read_step(run)):
                 on_step(step)
             run.serve_requests()
-            if reason == state.STOPPED and memory["stop_ticks"] < limit.get_stop_ticks():
-                # If another limit has stopped the kernel, it stops again at once.
-                memory["stop_ticks"], reason = limit.get_stop_ticks(), state.INTERRUPTED
+            is_slice_over = reason == state.STOPPED and memory["stop_ticks"] <= read_clocks()[0]
+            if is_slice_over and memory["stop_ticks"] < limit.get_stop_ticks():
+                # If another limit has stopped the kernel too, it stops again at once.
+                memory["stop_ticks"], reason = limit.get_slice_end(), state.INTERRUPTED
             if reason == state.TIMED_OUT and not memory["ignores_conflict"] and not has_honest_fork(run):
                 # A conflict of weights only, or outside the fault model, must not shorten the timeout.
                 memory["ignores_conflict"] = 1
