@@ -159,6 +159,7 @@ def run_planted_trial(bug: PlantedBug, seed: int, directory: Path, settings: Tri
     arguments = (
         "replay",
         bundle,
+        "--minimized",
         "--builds",
         unpatched_path,
         "--expect",

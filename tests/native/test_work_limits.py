@@ -67,6 +67,20 @@ def test_a_shortened_run_keeps_a_fault_and_counts_the_others(tmp_path, monkeypat
     assert statistics.unfired_scenario_count == 0
 
 
+def test_the_work_factor_multiplies_the_work_of_the_steps_and_changes_no_value(tmp_path):
+    runs = [
+        run_daemon(tmp_path, f"work {CALL_COUNT}", f"limits.work_factor = {factor}") for factor in (1, 2, 4)
+    ]
+    works = []
+    for run in runs:
+        budget = WorkBudget(0)
+        run.simulator.run(run.scenario)
+        works.append(budget.spent)
+    assert works[1] > 1.9 * works[0]
+    assert works[2] - works[1] == pytest.approx(2 * (works[1] - works[0]), abs=10)
+    assert runs[0].logs == runs[2].logs
+
+
 def test_a_fault_whose_trigger_never_comes_is_counted(tmp_path):
     run = run_daemon(tmp_path, "work 0")
     unit = create_unit(run)

@@ -25,6 +25,7 @@ class Limits(Record):
     the simulator's limits. A daemon that `catches_up` does work in proportion to a jump of its wall clock.
     `cache_mib` limits the step cache of each executor.
     `resident_mib` is the memory that a run reserves for all processes of one node.
+    `work_factor` multiplies the work of its steps, which counts their calls and not their computation.
     """
 
     memory_mib: Annotated[int, Meta(ge=16, le=1 << 20)] | None = None
@@ -33,6 +34,7 @@ class Limits(Record):
     catches_up: bool = False
     cache_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = DEFAULT_CACHE_MIB
     resident_mib: Annotated[int, Meta(ge=1, le=1 << 20)] = 64
+    work_factor: Annotated[int, Meta(ge=1, le=100)] = 1
 
     def get_memory_size(self) -> int:
         """Return the limit in bytes."""

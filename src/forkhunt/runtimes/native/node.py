@@ -27,7 +27,7 @@ from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.startup import Startup
 from forkhunt.runtimes.native.volume import Volume
 from forkhunt.runtimes.native.weak_volume import WeakVolume
-from forkhunt.runtimes.work_clock import StartupMeter, charge_work
+from forkhunt.runtimes.work_clock import StartupMeter, advance_clocks, charge_work, read_clocks
 
 # The one ABI timer, for the process's earliest deadline. Protocols leave the high ids to clients.
 _DEADLINE_TIMER: Final = abi.TIMER_COUNT - 1
@@ -67,6 +67,7 @@ class NativeNode:
         self._image, self._daemon, self._seed = start.image, start.daemon, start.seed
         self._pending_start: NodeStart | None = start
         self.last_height = LastHeight(last_height)
+        self._work_factor = (start.launch.limits or Limits()).work_factor
         self._outbox = Outbox()
         self.console = Console(start.daemon, self._outbox)
         self._running: _Running | None = None
@@ -77,11 +78,14 @@ class NativeNode:
         """Return the outbox for `inbox`, or raise ClientError or StepError."""
         is_starting = self._running is None or self._running.processes.daemon.is_starting
         meter = StartupMeter() if is_starting and not self._outbox.finalized_height else None
+        start_ticks, _ = read_clocks()
         try:
             return self._run_step(inbox, monotonic_ns, wall_ns)
         except ClientError as error:
             raise self._attribute_error(error, _compute_skew_ms(monotonic_ns, wall_ns)) from None
         finally:
+            if self._work_factor > 1:
+                advance_clocks((self._work_factor - 1) * (read_clocks()[0] - start_ticks), 0)
             if meter is not None:
                 meter.stop()
 
