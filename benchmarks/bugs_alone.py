@@ -30,6 +30,7 @@ from forkhunt.model.work import (
     StageWeights,
     Strategy,
 )
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND
 
 UNIT_EVENT_COUNT = 3_000_000
 Times = dict[str, dict[str, list[float]]]
@@ -49,8 +50,10 @@ def select_variant(variant: str) -> SearchOptions:
     return SearchOptions(stages=StageWeights(**stages), feedback=FeedbackSources(**feedback))
 
 
-def iterate_units(engine: LocalEngine, options: SearchOptions, seed: int) -> Iterator[ExploreResult]:
-    """Search as one worker does, carrying the corpus from unit to unit."""
+def iterate_units(
+    engine: LocalEngine, options: SearchOptions, seed: int, first_unit: int = 0
+) -> Iterator[ExploreResult]:
+    """Search as one worker does, carrying the corpus along, with the limits after `first_unit` units."""
     # Loading compiled code is no part of a strategy's cost.
     warm_up = ExploreRequest(0, UNIT_EVENT_COUNT // 4, candidate_limit=100)
     engine.explore(structs.replace(warm_up, corpus=engine.explore(warm_up).corpus))
@@ -62,16 +65,19 @@ def iterate_units(engine: LocalEngine, options: SearchOptions, seed: int) -> Ite
         for unit in itertools.count():
             # The first unit has no corpus, and so no probes. A campaign's first units are short too.
             budget = UNIT_EVENT_COUNT if unit else UNIT_EVENT_COUNT // 10
-            result = engine.explore(ExploreRequest(seed << 32 | unit, budget, None, 1, options, corpus))
+            request = ExploreRequest(seed << 32 | unit, budget, None, 1, options, corpus)
+            earlier_work = (first_unit + unit) * UNIT_EVENT_COUNT
+            result = engine.explore(structs.replace(request, earlier_work=earlier_work))
             corpus += result.corpus
             yield result
 
     return run_units()
 
 
-def run_trial(trial: tuple[str, str, int, float]) -> tuple[str, str, float]:
-    name, strategy, seed, cap = trial
-    units = iterate_units(LocalEngine(load_simulator(name)), select_variant(strategy), seed)
+def run_trial(trial: tuple[str, str, int, float, float]) -> tuple[str, str, float]:
+    name, strategy, seed, cap, age_hours = trial
+    first_unit = int(3600 * age_hours * WORK_PER_SECOND / UNIT_EVENT_COUNT)
+    units = iterate_units(LocalEngine(load_simulator(name)), select_variant(strategy), seed, first_unit)
     started = time.process_time()
     while not next(units).candidates and time.process_time() - started < cap:
         pass
@@ -110,6 +116,7 @@ def main() -> None:
     parser.add_argument("--trials", type=int, default=10)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--cap", type=float, default=60.0)
+    parser.add_argument("--age", type=float, default=0.0, help="use the limits after so many core-hours")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--prebuilt", action="store_true", help="use the builds of an earlier invocation")
     parser.add_argument("--output", type=Path, help="also write every trial's time to this JSON file")
@@ -123,7 +130,7 @@ def main() -> None:
         build_clients(BUILDS_DIRECTORY / name, patches=[path])
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.trials)
     times: Times = defaultdict(lambda: defaultdict(list))
-    trials = itertools.product([*names, *patches], strategies, seeds, [arguments.cap])
+    trials = itertools.product([*names, *patches], strategies, seeds, [arguments.cap], [arguments.age])
     with multiprocessing.get_context("spawn").Pool(arguments.jobs, maxtasksperchild=40) as pool:
         for name, strategy, seconds in pool.imap(run_trial, trials):
             times[name][strategy].append(seconds)

@@ -42,18 +42,37 @@ def add_entry(monkeypatch):
     return offer_entry
 
 
-def test_full_corpus_starts_anew_once_in_each_interval(add_entry):
+def test_full_corpus_gets_room_once_in_each_interval(add_entry):
     state = CoordinatorState()
     assert [add_entry(state, 1, feature) for feature in (1, 2, 3)] == [True, True, False]
     assert [add_entry(state, 1, feature, is_record=True) for feature in (4, 5)] == [True, False]
-    assert add_entry(state, 2, 1)
-    assert state.count_features(CAMPAIGN) == 1
+    assert add_entry(state, 2, 3)
+    # The record with feature 4 is too large to be kept.
+    assert state.feeds[state.get_corpus_feed(CAMPAIGN)].features == {1, 2, 3}
+
+
+def test_next_generation_starts_with_the_best_entries_and_the_features_of_the_others(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_CORPUS_SIZE", 100 * ENTRY_SIZE)
+    monkeypatch.setattr(corpus, "time", SimpleNamespace(time=lambda: 0))
+    state, record = CoordinatorState(), CorpusEntry(b"", (1000,), b"record")
+    scenarios = [CorpusEntry(bytes(ENTRY_SIZE), (feature,)) for feature in range(102)]
+    for index, entry in enumerate([record, *scenarios[:100]]):
+        apply_record(state, (0, index), records.CorpusExtended(CAMPAIGN.get_corpus_name(), entry))
+    added = list(corpus.create_corpus_records(state, CAMPAIGN, [scenarios[0], scenarios[100]]))
+    assert [item.entry for item in added] == [CorpusEntry(b"", tuple(range(88))), record, *scenarios[88:101]]
+    # A result that arrives before those records are saved does not repeat them.
+    assert len(list(corpus.create_corpus_records(state, CAMPAIGN, [scenarios[101]]))) == 1
+    for index, item in enumerate(added):
+        apply_record(state, (1, index), item)
+    assert state.count_features(CAMPAIGN) == 102
+    assert state.feeds[state.get_corpus_feed(CAMPAIGN)].size < tuning.MAX_CORPUS_SIZE // 2
+    assert not list(corpus.create_corpus_records(state, CAMPAIGN, scenarios[:101]))
 
 
 def test_old_generations_are_freed(add_entry):
     state = CoordinatorState()
     for interval in range(5):
-        add_entry(state, interval, 1)
+        add_entry(state, interval, interval)
     assert [bool(feed.tails or feed.blocks) for feed in state.feeds.values()] == [
         False,
         False,

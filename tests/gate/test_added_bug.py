@@ -19,6 +19,7 @@ OTHER_STAGES = (
     "sanitizer",
     "escalation",
     "single_node",
+    "counters",
     "lift",
 )
 

@@ -2,13 +2,16 @@
 
 from random import Random
 
+import msgspec
 from msgspec import structs
 from search_units import SHORT_RUNS, create_unit
 
 from forkhunt.fuzzer.cluster_stages import OrdinaryStage
-from forkhunt.fuzzer.corpus import FEATURE_BIT_COUNT, Corpus, Pool
+from forkhunt.fuzzer.corpus import Corpus, Pool
+from forkhunt.model.corpus_distillation import FEATURE_BIT_COUNT, distill_corpus
 from forkhunt.model.scenario import Match, Network
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.work import CorpusEntry, ExploreRequest, FeedbackSources
 
 
@@ -77,3 +80,23 @@ def test_entries_of_other_clients_or_unknown_pools_are_ignored(clean_simulator):
     corpus = Corpus(clean_simulator, entries)
     assert not any(corpus.features.values())
     assert not any(corpus.choose_parent(Random(0), pool) for pool in Pool)
+
+
+def test_unit_adds_no_scenario_for_features_whose_scenario_was_distilled_away(clean_simulator):
+    scenario = create_scenario(clean_simulator.protocol, clean_simulator.client_names)
+    full, features = Corpus(clean_simulator), Pool.SMALL_CLUSTERS.tag_features(range(101))
+    for index in range(100):
+        full.add_scenario(structs.replace(scenario, seed=index), [features[index]])
+    entries = distill_corpus(full.new_entries, 4000)
+    assert 0 < sum(bool(entry.scenario) for entry in entries) < 50
+    distilled = Corpus(clean_simulator, entries)
+    assert [distilled.add_scenario(scenario, [feature]) for feature in features] == [False] * 100 + [True]
+    assert distilled.choose_parent(Random(0), Pool.SMALL_CLUSTERS).seed >= 50
+
+
+def test_distillation_keeps_the_latest_records_and_features_within_its_limit():
+    entries = [CorpusEntry(b"", (index,), bytes(100)) for index in range(1000)]
+    entries += [CorpusEntry(bytes(100), tuple(range(start, start + 50))) for start in range(1000, 51_000, 50)]
+    distilled = distill_corpus(entries, 20_000)
+    assert len(msgspec.msgpack.encode(distilled)) <= 20_000
+    assert [entry for entry in distilled if entry.record] == entries[929:1000]

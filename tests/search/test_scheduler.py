@@ -8,9 +8,11 @@ import pytest
 from msgspec import structs
 from search_units import SHORT_RUNS, create_unit
 
-from forkhunt.fuzzer import tuning
+from forkhunt.fuzzer import cluster_stages, tuning
 from forkhunt.fuzzer.cluster_stages import DeepStage, OrdinaryStage
+from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.scheduler import Stage, StageScheduler
+from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions, StageWeights
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget, charge_work
@@ -47,6 +49,22 @@ def test_ready_stages_share_the_budget_by_weight(clean_simulator):
 def test_large_clusters_get_half_whatever_the_weights_and_iterations(clean_simulator, small_work):
     spent = schedule_fixed_stages(clean_simulator, 100, {"large": 1, "small": small_work}, large=1, small=9)
     assert 0.5 < spent["large"] / spent.total() < 0.6
+
+
+def test_factor_of_a_stage_adds_work_beyond_the_share_of_the_assisting_stages(clean_simulator):
+    unit = create_unit(clean_simulator, SearchOptions(stages=StageWeights(large=3, lift=1)), work=900)
+    spent = Counter()
+
+    def run_iteration(name):
+        charge_work(1)
+        spent[name] += 1
+
+    stages = {
+        "large": Stage(partial(run_iteration, "large")),
+        "lift": Stage(partial(run_iteration, "lift"), compute_factor=lambda: 6),
+    }
+    StageScheduler(unit.request, unit.counter).run_stages(stages)
+    assert spent == pytest.approx({"large": 300, "lift": 600}, abs=10)
 
 
 def test_stage_with_costly_hits_starts_late_and_catches_up(clean_simulator):
@@ -91,6 +109,22 @@ def test_slow_build_gets_bounded_runs_and_shorter_histories(
     assert [trial.result.ending for trial in trials] == ["finished", "finished"]
     assert trials[1].scenario.heights < trials[0].scenario.heights == scenario.heights
     assert max_heights[0] > 5 * max_heights[1]
+
+
+def test_deep_scenarios_grow_with_the_work_of_the_campaign(clean_simulator, monkeypatch):
+    monkeypatch.setattr(tuning, "DEEP_EVENT_LIMIT_WEIGHTS", {40_000: 1})
+    monkeypatch.setattr(tuning, "RAISED_LIMIT_WEIGHT", 100)
+    monkeypatch.setattr(cluster_stages, "generate_deep_scenario", lambda _generator, *limits: limits)
+    options = SearchOptions(node_counts=(4,), node_count_weights=(1,))
+
+    def list_limits(earlier_seconds):
+        request = ExploreRequest(0, 1, options=options, earlier_work=earlier_seconds * WORK_PER_SECOND)
+        unit = SearchUnit(request, RunCounter(clean_simulator))
+        stage = DeepStage(unit, unit.create_generator("large_deep", options))
+        return {stage.draw_scenario()[1:] for _ in range(50)}
+
+    assert list_limits(0) == {(1250, 1)}
+    assert list_limits(1200) >= {(2500, 2), (5000, 4)}
 
 
 def test_livelock_beyond_the_work_limit_is_lag(build_clients, load_engine, monkeypatch):

@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
+from forkhunt.fuzzer.limit_growth import list_limit_scales
 from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.exploration import Explorer
 from forkhunt.fuzzer.scripts.lifting import Lifter, is_fork_of, score_execution
@@ -329,6 +330,56 @@ def test_ledger_difference_that_no_workload_shows_diverges(load_bugs):
     search = Search(load_bugs(patches=[TESTS / "search/patches/round-total-4096.patch"]))
     search.add_script(item(LOOP, *[item("next_round")] * 16, item("decide"), count=260))
     assert [side.clients for side in search.builder.new_hits[0].divergence.sides].count(("c",)) == 1
+
+
+def test_lift_stage_gets_more_until_a_wrong_vote_forks_or_many_attempts_fail(load_bugs):
+    search = Search(load_bugs("lock-round-zero"))
+    assert search.compute_lift_factor() == 1
+    search.add_script(*LOCK_VIOLATION)
+    assert search.compute_lift_factor() == 8
+    states = search.list_states()
+    for state in states * 64:
+        search.store.add_attempt(state, "open")
+    assert 1 < search.compute_lift_factor() < 3
+    for state in states:
+        search.store.add_attempt(state, "forked")
+    assert search.compute_lift_factor() == 1
+
+
+@pytest.mark.slow
+def test_solver_runs_the_loop_count_at_which_a_comparison_flips(load_bugs):
+    simulator = load_bugs(patches=[TESTS / "search/patches/round-total-4096.patch"])
+    first = Search(simulator)
+    first.counter_solver.solve_loop(item("setup"), (*[item("next_round")] * 16, item("decide")))
+    # A later unit gets the solutions from the corpus.
+    second = Search(simulator, first.corpus.new_entries)
+    solutions = second.counter_solver.solutions
+    assert solutions == first.counter_solver.solutions
+    [solution, *_] = (
+        item for item in solutions.values() if item.script.operations[0].fields["count"] in (256, 258)
+    )
+    assert solution.comparison[0] == "c"
+    second.add_executions(second.counter_solver.run_solution(solution))
+    assert [side.clients for side in second.builder.new_hits[0].divergence.sides].count(("c",)) == 1
+    third = Search(simulator, first.corpus.new_entries + second.corpus.new_entries)
+    assert solution.comparison not in third.counter_solver.solutions
+
+
+@pytest.mark.slow
+def test_solver_finds_no_symptom_in_correct_builds(clean_simulator):
+    search = Search(clean_simulator)
+    assert not search.run_until(search.explore_counters, search.list_states, 3)
+    assert Search(clean_simulator, search.corpus.new_entries).counter_solver._run_counts
+    assert not search.builder.sink.reports
+
+
+@pytest.mark.parametrize(("earlier_seconds", "expected"), [(299, 1100), (300, 2200), (4800, 8800)])
+def test_longest_loop_grows_with_the_work_of_the_campaign(clean_simulator, earlier_seconds, expected):
+    sampler = ItemSampler(Random(1), clean_simulator.protocol.script_grammar)
+    scales = list_limit_scales(earlier_seconds * WORK_PER_SECOND)
+    explorer, script = Explorer(ScriptExecutor(clean_simulator), sampler, scales), Script(item("setup"), ())
+    loops = (explorer._generate_loop(script, PLACEMENT, 100 * WORK_PER_SECOND) for _ in range(20))
+    assert max(loop.fields["count"] for loop in loops) == expected
 
 
 def test_deep_state_is_reached(load_bugs):

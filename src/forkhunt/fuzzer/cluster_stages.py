@@ -125,10 +125,18 @@ class DeepStage(ClusterStage):
         height_event_count, limits = 2 * node_count**2, tuning.DEEP_EVENT_LIMIT_WEIGHTS
         [event_limit] = self._random.choices(list(limits), list(limits.values()))
         event_limit = max(event_limit, tuning.MIN_DEEP_HEIGHT_LIMIT * height_event_count)
+        scale = self._draw_limit_scale()
+        event_limit = min(scale * event_limit, max(event_limit, tuning.MAX_DEEP_EVENT_COUNT))
         # Slow builds get fewer heights, so that a run with shadows and restarts still reaches its end.
         affordable_count = tuning.MAX_RUN_WORK / 4 / max(1, self._unit.work_per_event)
         max_heights = int(min(event_limit, affordable_count)) // height_event_count
-        return generate_deep_scenario(self._generator, node_count, max_heights)
+        return generate_deep_scenario(self._generator, node_count, max_heights, scale)
+
+    def _draw_limit_scale(self) -> int:
+        if not (scales := self._unit.limit_scales):
+            return 1
+        weights = [tuning.RAISED_LIMIT_WEIGHT / scale for scale in scales]
+        return self._random.choices([1, *scales], [1, *weights])[0]
 
     def _get_shadow_probability(self, scenario: Scenario) -> float:
         return tuning.OCCASIONAL_PROBABILITY if self._is_small else tuning.RARE_PROBABILITY

@@ -6,19 +6,18 @@ from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from functools import lru_cache
 from random import Random
-from typing import Any, Final, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import structs
 
+from forkhunt.model.corpus_distillation import FEATURE_BIT_COUNT
 from forkhunt.model.scenario import Record, Scenario
 from forkhunt.model.scenario_codec import decode_clients, decode_scenario, encode_scenario
 from forkhunt.model.work import CorpusEntry
 from forkhunt.simulator.simulator import Simulator
 
 RecordT = TypeVar("RecordT", bound=Record)
-
-FEATURE_BIT_COUNT: Final = 56
 
 
 class Pool(IntEnum):
@@ -79,6 +78,9 @@ class Corpus:
                 # A corpus outlives its campaign, whose clients may have had other names.
                 if clients == names:
                     self._insert_entry(node_count, entry)
+            elif not entry.scenario and entry.record is None:
+                for feature in entry.features:
+                    self.features.get(feature >> FEATURE_BIT_COUNT, set()).add(feature)
 
     def _insert_entry(self, node_count: int, entry: CorpusEntry) -> None:
         pool = entry.features[0] >> FEATURE_BIT_COUNT

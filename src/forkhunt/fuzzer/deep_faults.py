@@ -20,9 +20,10 @@ _ROUND_LIMIT_MS: Final = 4000
 
 
 class DeepFaultGenerator:
-    """Draws episodes of rules for `scenario`."""
+    """Draws episodes of rules for `scenario`. `limit_scale` multiplies the limit of a series of restarts."""
 
-    def __init__(self, random: Random, protocol: Protocol, scenario: Scenario) -> None:
+    def __init__(self, random: Random, protocol: Protocol, scenario: Scenario, limit_scale: int = 1) -> None:
+        self._max_restart_count = tuning.MAX_EPISODE_LENGTH * limit_scale
         self._random, self._protocol, self._scenario = random, protocol, scenario
         self._heights = range(1, scenario.heights + 1)
         self._weights = protocol.get_initial_weights(scenario)
@@ -74,7 +75,7 @@ class DeepFaultGenerator:
         """Restart the same nodes many times: within one height, every few heights, or anywhere."""
         random = self._random
         affordable_count = tuning.MAX_RECOVERED_HEIGHTS // (len(self._heights) * len(self._restarted))
-        crash_count = draw_size(random, 2, min(tuning.MAX_EPISODE_LENGTH, 2 + affordable_count))
+        crash_count = draw_size(random, 2, min(self._max_restart_count, 2 + affordable_count))
         stride = random.choice((0, 0, 1, 1, 2, 3, 4, 5, None, None, None))
         if stride is None:
             return [

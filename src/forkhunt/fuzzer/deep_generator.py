@@ -32,15 +32,17 @@ def _lighten_one_node_per_client(generator: Generator, scenario: Scenario) -> Sc
     return structs.replace(scenario, clients=tuple(clients), stakes=tuple(stakes))
 
 
-def _add_episodes(generator: Generator, scenario: Scenario) -> Scenario:
+def _add_episodes(generator: Generator, scenario: Scenario, limit_scale: int) -> Scenario:
     random = generator.random
-    faults = DeepFaultGenerator(random, generator.protocol, scenario)
+    faults = DeepFaultGenerator(random, generator.protocol, scenario, limit_scale)
     episodes = random.choices(faults.kinds, k=random.choice(tuning.EPISODE_COUNTS))
     rules = [rule for generate_episode in episodes for rule in generate_episode()]
     return add_rules(scenario, rules)
 
 
-def generate_deep_scenario(generator: Generator, node_count: int, max_heights: int) -> Scenario:
+def generate_deep_scenario(
+    generator: Generator, node_count: int, max_heights: int, limit_scale: int = 1
+) -> Scenario:
     """Return a new scenario with at least the campaign's heights, and usually at most `max_heights`."""
     random, protocol, names = generator.random, generator.protocol, generator.names
     heights = max(generator.options.heights, draw_size(random, tuning.MIN_DEEP_HEIGHTS, max_heights))
@@ -64,7 +66,7 @@ def generate_deep_scenario(generator: Generator, node_count: int, max_heights: i
             (1, 1, 1, max(1, heights - draw_size(random, tuning.MIN_DEEP_HEIGHTS, heights)))
         )
         scenario = protocol.generate_history(random, scenario, first_height)
-    scenario = _add_episodes(generator, scenario)
+    scenario = _add_episodes(generator, scenario, limit_scale)
     for _ in range(random.choice((0, 2, 8)) if scenario.byzantine else 0):
         scenario = protocol.generate_forgery(random, scenario)
     if scenario.byzantine and random.random() < tuning.EVEN_PROBABILITY:

@@ -18,8 +18,8 @@ from forkhunt.fuzzer.header import create_cluster
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.protocol import Variable
 from forkhunt.model.scenario import Network, Scenario
-from forkhunt.observers.probing import ProbedSimulator, has_no_reports
-from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, ProbedRuntime, Probes, Relation
+from forkhunt.observers.probing import OPERAND_PROBES, ProbedSimulator, has_no_reports
+from forkhunt.runtimes.wasm.probes import OPERAND_HISTORY, Operator, ProbedRuntime, Relation
 from forkhunt.runtimes.work_clock import charge_work
 
 # One height to submit at, and two for a stake change to show.
@@ -97,7 +97,7 @@ class OperandStage:
     def __init__(self, unit: SearchUnit) -> None:
         self._counter, self._corpus, self._protocol = unit.counter, unit.corpus, unit.simulator.protocol
         self._random = unit.create_random("operands")
-        self._simulator = ProbedSimulator(unit.simulator, Probes.OPERANDS | Probes.COMPARISONS)
+        self._simulator = ProbedSimulator(unit.simulator, OPERAND_PROBES)
         self._solvers = [_BuildSolver(unit.corpus, runtime) for runtime in self._simulator.runtimes.values()]
         self._steps = self._explore_scenarios()
 

@@ -19,11 +19,15 @@ _LARGE_STAGES: Final = ("large", "large_deep", "daemon")
 
 
 class Stage(NamedTuple):
-    """One way to search. `run_iteration` does the least useful work, and adds its runs to the counter."""
+    """One way to search. `run_iteration` does the least useful work, and adds its runs to the counter.
+
+    `compute_factor` multiplies its weight, and the additional work is outside the assisting stages' share.
+    """
 
     run_iteration: Callable[[], None]
     is_ready: Callable[[], bool] = lambda: True
     has_costly_hits: bool = False
+    compute_factor: Callable[[], float] = lambda: 1
 
 
 class StageScheduler:
@@ -47,7 +51,7 @@ class StageScheduler:
         While the assisting stages have more than their share, only the others run, even beyond the budget.
         """
         weights = {name: weight for name in stages if (weight := getattr(self._request.options.stages, name))}
-        work = dict.fromkeys(weights, 0)
+        work = dict.fromkeys(weights, 0.0)
         while not self._has_reached_limit():
             large_work = sum(work.get(name, 0) for name in _LARGE_STAGES)
             is_behind = large_work < tuning.MIN_LARGE_SHARE * sum(work.values())
@@ -64,10 +68,11 @@ class StageScheduler:
                 if (name in _LARGE_STAGES or not is_behind) and self._can_run(stages[name])
             )
             name, start_work = min(eligible, key=lambda name: work[name] / weights[name]), self._budget.spent
+            factor = stages[name].compute_factor()
             # Time that the meter leaves out counts toward the kind of the task.
             with nullcontext() if name in _LARGE_STAGES else self._counter.cpu_meter.measure(name):
                 stages[name].run_iteration()
-            work[name] += max(1, self._budget.spent - start_work)
+            work[name] += max(1, self._budget.spent - start_work) / factor
             self._iteration_count += 1
 
     def _can_run(self, stage: Stage) -> bool:

@@ -72,6 +72,10 @@ FAULTLESS_HEIGHT_MS: Final = 220
 
 # Weights by event limit. The lower takes a third of a second, and long campaigns also draw the higher.
 DEEP_EVENT_LIMIT_WEIGHTS: Final = {160_000: 30, 640_000: 1}
+# Each raised limit (limit_growth.py) gets about this multiple of the work of the ordinary deep scenarios.
+RAISED_LIMIT_WEIGHT: Final = 0.2
+# However far the limits are raised. It is well within the capacity of a run.
+MAX_DEEP_EVENT_COUNT: Final = 2_000_000
 # Even in the largest cluster, a deep scenario can pass a window of 64 heights.
 MIN_DEEP_HEIGHT_LIMIT: Final = 70
 MIN_DEEP_HEIGHTS: Final = 12

@@ -42,6 +42,7 @@ class StageWeights(Record):
     sanitizer: Weight = 2
     escalation: Weight = 120
     single_node: Weight = 12
+    counters: Weight = 8
     lift: Weight = 30
     # Only a fifth of the units have this stage, so it gets about 5% of a campaign.
     regressions: Weight = 50
@@ -76,7 +77,8 @@ class CorpusEntry(Record):
     """A scenario, and the coverage features (63-bit hashes) that were new when it ran.
 
     A merged corpus keeps an entry only if one of its `features` is not yet covered. An entry with a stage's
-    `record` has no scenario, and its one feature is that record's key (fuzzer/corpus.py).
+    `record` has no scenario, and its one feature is that record's key (fuzzer/corpus.py). One with neither
+    has the features of scenarios that distillation dropped.
     """
 
     scenario: bytes
@@ -175,6 +177,8 @@ class ExploreRequest(Record):
     is_check: bool = False
     # Whether the result has `function_hashes`.
     hashes_functions: bool = False
+    # An estimate of the work of the campaign's earlier units, with which the generators' limits grow.
+    earlier_work: int = 0
 
 
 class DuplicateHits(Record):

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from functools import lru_cache
+from typing import Final
 
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
@@ -9,6 +10,9 @@ from forkhunt.runtimes.interface import Coverage, select_coverage
 from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
+
+# The solvers share one variant of each build.
+OPERAND_PROBES: Final = Probes.OPERANDS | Probes.COMPARISONS
 
 
 # One entry for each stage's probes, on the current build set and one other.

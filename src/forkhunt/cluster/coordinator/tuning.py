@@ -101,7 +101,7 @@ MIN_CANDIDATE_BACKLOG: Final = 4
 MIN_QUARANTINED_UNITS_TO_CLOSE: Final = 4
 # Every worker and executor holds the corpus in memory, and every coordinator holds it compressed.
 MAX_CORPUS_SIZE: Final = 64 << 20
-# A full corpus starts anew at most once in each such interval, which bounds what the storage nodes keep.
+# A full corpus is distilled at most once in each such interval, which bounds what the storage nodes keep.
 CORPUS_GENERATION_INTERVAL_S: Final = 3600
 # What a large fleet offers to the corpus. Concurrent units mostly find the same features, and every
 # worker downloads whatever is accepted.

@@ -189,6 +189,7 @@ def _call_engine(
                 is_check=is_check_id(task.campaign),
                 is_first=task.first_part + job.part == 0,
                 hashes_functions=task.first_part + job.part == 0 and not is_check_id(task.campaign),
+                earlier_work=(task.first_part + job.part) * task.event_budget,
                 known=known,
                 known_reports=known_reports,
                 regressions=tuple(dict.fromkeys(item.regression for item in known_items if item.regression)),

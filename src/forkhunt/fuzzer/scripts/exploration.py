@@ -1,39 +1,59 @@
 """Generates and executes new scripts."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
 from msgspec import structs
 
 from forkhunt.fuzzer.scripts.execution import Execution, Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, mutate_items, replace_item
+from forkhunt.model.scenario import MAX_RULES
 from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.releases import group_releases
 
 # The work of one batch of short scripts, which share a genesis.
 BATCH_WORK: Final = 30_000
+# The other rules of a scenario remain for the scripts that continue from the end of a loop.
+MAX_LOOP_RULE_COUNT: Final = MAX_RULES - 1000
 # The shares of the single-node stage, by the work of one iteration: a batch, and then states that are up to
 # about 60, 300 and 1,500 heights deep.
 _DEPTH_SHARES: Final = {BATCH_WORK: 0.5, 60_000: 0.2, 300_000: 0.17, 1_500_000: 0.13}
+# Each raised limit adds this share, of iterations with that multiple of the work of the deepest, up to this.
+_RAISED_DEPTH_SHARE, _MAX_DEPTH_WORK = 0.08, 24_000_000
 
 
 class Explorer:
     """Each method is one iteration of a stage, and returns the executions that show a symptom."""
 
-    def __init__(self, executor: ScriptExecutor, sampler: ItemSampler) -> None:
+    def __init__(
+        self, executor: ScriptExecutor, sampler: ItemSampler, limit_scales: Sequence[int] = ()
+    ) -> None:
         self._executor, self._scripting = executor, executor.scripting
         self._sampler, self._random = sampler, sampler.random
         self._names = list(group_releases(executor.simulator))
+        self._count_scale = max(limit_scales, default=1)
+        raised = (min(scale * max(_DEPTH_SHARES), _MAX_DEPTH_WORK) for scale in limit_scales)
+        self._depth_shares = _DEPTH_SHARES | dict.fromkeys(raised, _RAISED_DEPTH_SHARE)
 
     def explore_node(self) -> list[Execution]:
         """Run single-node scripts: a batch of short ones, or one deep state and its continuations."""
-        work = self._random.choices(
-            [*_DEPTH_SHARES], [share / work for work, share in _DEPTH_SHARES.items()]
-        )[0]
-        executions = (
-            self._run_batch(is_within_budget=False) if work == BATCH_WORK else self._run_deep_scripts(work)
-        )
+        shares = self._depth_shares
+        [work] = self._random.choices([*shares], [share / work for work, share in shares.items()])
+        if work == BATCH_WORK:
+            return self._select_symptoms(self._run_batch(is_within_budget=False))
+        script, placement = self._draw_start(is_within_budget=False)
+        prefix = self._extend_script(script).operations[: self._random.choice((0, 0, 3, 12))]
+        loop = self._generate_loop(Script(script.setup, prefix), placement, work // 2)
+        return self.explore_loop(Script(script.setup, (*prefix, loop)), placement, work)
+
+    def explore_loop(
+        self, script: Script, placement: Placement, work_limit: int, continuation_work: int | None = None
+    ) -> list[Execution]:
+        """Run `script`, and then scripts that continue from its end, by default for as much work."""
+        return self._select_symptoms(self._run_deep_scripts(script, placement, work_limit, continuation_work))
+
+    def _select_symptoms(self, executions: Iterable[Execution]) -> list[Execution]:
         # Another run invalidates the checkpoint, so all continuations come first.
         return [
             self._shorten_loops(execution) if execution.observations else execution
@@ -86,27 +106,27 @@ class Explorer:
         """Return a loop that takes at most about `work` after the operations of `script`."""
         self._sampler.reset_swarm()
         body = tuple(self._scripting.generate_loop_body(self._sampler))
-        short_work, long_work = (
-            self._executor.run_script(
-                Script(script.setup, script.operations + body * count), placement, work
-            ).work
+        short, long = (
+            self._executor.run_script(Script(script.setup, script.operations + body * count), placement, work)
             for count in (1, 5)
         )
         # The maximum count exceeds every capacity of a client. A drawn count can equal one exactly.
         field = self._scripting.script_grammar[LOOP].fields["count"]
-        count = self._random.choice((field.limit, self._sampler.draw_value(field)))
-        return Item(LOOP, {"count": max(2, min(count, 4 * work // max(1, long_work - short_work)))}, body)
-
-    def _run_deep_scripts(self, work: int) -> Iterator[Execution]:
-        """Spend up to half of `work` on a loop, and as much on scripts that continue from its end."""
-        script, placement = self._draw_start(is_within_budget=False)
-        prefix = self._extend_script(script).operations[: self._random.choice((0, 0, 3, 12))]
-        loop = self._generate_loop(Script(script.setup, prefix), placement, work // 2)
-        base = self._executor.run_script(
-            Script(script.setup, (*prefix, loop)), placement, work, saves_checkpoint=True
+        field = field._replace(limit=field.limit * self._count_scale)
+        count = min(
+            self._random.choice((field.limit, self._sampler.draw_value(field))),
+            4 * work // max(1, long.work - short.work),
+            4 * MAX_LOOP_RULE_COUNT // max(1, long.session.rule_count - short.session.rule_count),
         )
+        return Item(LOOP, {"count": max(2, count)}, body)
+
+    def _run_deep_scripts(
+        self, script: Script, placement: Placement, work_limit: int, continuation_work: int | None
+    ) -> Iterator[Execution]:
+        base = self._executor.run_script(script, placement, work_limit, saves_checkpoint=True)
         yield base
-        budget, faulty_clients = WorkBudget(base.work), {item.symptom.client for item in base.observations}
+        budget = WorkBudget(continuation_work or base.work)
+        faulty_clients = {item.symptom.client for item in base.observations}
         while base.restore_session and not budget.is_spent:
             script, work_limit = self._extend_script(base.script), BATCH_WORK + base.work // 16
             execution = self._executor.run_script(script, placement, work_limit, base=base)

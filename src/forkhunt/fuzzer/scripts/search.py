@@ -1,6 +1,8 @@
 """The search of both script stages: keeps the symptoms of new scripts as reproducers, and lifts those."""
 
+import math
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from random import Random
 from typing import Final
 
@@ -8,6 +10,7 @@ from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.run_counter import RunCounter
+from forkhunt.fuzzer.scripts.counter_solver import CounterSolver
 from forkhunt.fuzzer.scripts.execution import (
     Execution,
     ObservedSymptom,
@@ -44,6 +47,8 @@ _FORK_ATTEMPT_COUNT: Final = 8
 # The highest share of the lift stage's iterations that are attempts on reproducers, and the total priority at
 # which the share is half of that. An attempt takes as long as ten batches of new scripts.
 _MAX_REPRODUCER_SHARE, _HALF_PRIORITY = 0.05, 0.04
+# A new symptom adds this multiple of the lift stage's weight, and a quarter of that after so many attempts.
+_MAX_LIFT_BOOST, _BOOST_ATTEMPT_COUNT = 7, 64
 
 
 def _weigh_reproducer(state: ReproducerState) -> float:
@@ -80,18 +85,46 @@ class ScriptSearch:
     Hits and reports come only from their exported scenarios, on the unchanged builds of `counter`.
     """
 
-    def __init__(self, random: Random, counter: RunCounter, repaired: Simulator, corpus: Corpus) -> None:
+    def __init__(
+        self,
+        random: Random,
+        counter: RunCounter,
+        repaired: Simulator,
+        corpus: Corpus,
+        limit_scales: Sequence[int] = (),
+    ) -> None:
         self._random, self._counter, self._executor = random, counter, ScriptExecutor(repaired)
         grammar = self._executor.scripting.script_grammar
-        self.store = ReproducerStore(corpus, (sorted(repaired.digests.items()), grammar))
+        self._corpus, self._scope = corpus, (sorted(repaired.digests.items()), grammar)
+        self.store = ReproducerStore(corpus, self._scope)
         self._sampler = ItemSampler(random, grammar)
-        self._explorer = Explorer(self._executor, self._sampler)
+        self._explorer = Explorer(self._executor, self._sampler, limit_scales)
         # The groups whose reproducers this unit has tested against the known causes.
         self._tested_groups: set[SymptomGroup] = set()
 
     def explore_node(self) -> None:
         """Run one iteration of the single-node stage."""
         self.add_executions(self._explorer.explore_node())
+
+    @cached_property
+    def counter_solver(self) -> CounterSolver:
+        """It needs probed builds, which take seconds to prepare."""
+        return CounterSolver(self._executor, self._sampler, self._corpus, self._scope)
+
+    def explore_counters(self) -> None:
+        """Run one iteration of the counter solver."""
+        self.add_executions(self.counter_solver.explore_counters())
+
+    def compute_lift_factor(self) -> float:
+        """Return by how much the lift stage exceeds its weight, while a wrong vote has led to no fork."""
+        attempt_counts = [
+            sum(state.attempt_count for state in states)
+            for group in self.store.groups
+            if group.symptom.kind in ("violation", "vote")
+            and (states := self.store.list_reproducers(group))
+            and all(state.outcome == "open" for state in states)
+        ]
+        return 1 + _MAX_LIFT_BOOST / (1 + min(attempt_counts, default=math.inf) / _BOOST_ATTEMPT_COUNT) ** 2
 
     def seek_fork(self) -> None:
         """Make one attempt to lift a reproducer, or run a batch of new scripts within the fault budget."""

@@ -1,4 +1,4 @@
-"""Creates the single-node and lifting stages of a work unit."""
+"""Creates the script stages of a work unit."""
 
 from collections.abc import Callable, Iterable, Mapping
 
@@ -8,6 +8,7 @@ from forkhunt.fuzzer.scripts.search import ScriptSearch
 from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.finding import Cause
 from forkhunt.model.scripts import Scripting
+from forkhunt.observers.probing import OPERAND_PROBES, ProbedSimulator
 from forkhunt.runtimes.interface import Runtime
 
 # Returns the builds with those of the causes switched off that can be, or None if none can.
@@ -23,5 +24,17 @@ def create_script_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dic
         return {}
     # An intervention can be wrong in states that triage did not try, so some units use the unchanged builds.
     repaired = None if random.random() < tuning.RARE_PROBABILITY else repair_builds(unit.request.known)
-    search = ScriptSearch(random, unit.counter, simulator.copy_with_runtimes(repaired or {}), unit.corpus)
-    return {"single_node": Stage(search.explore_node), "lift": Stage(search.seek_fork)}
+    search = ScriptSearch(
+        random, unit.counter, simulator.copy_with_runtimes(repaired or {}), unit.corpus, unit.limit_scales
+    )
+    stages = {
+        "single_node": Stage(search.explore_node),
+        "lift": Stage(search.seek_fork, compute_factor=search.compute_lift_factor),
+    }
+    if (
+        unit.corpus.is_started
+        and unit.request.options.stages.counters
+        and ProbedSimulator(simulator, OPERAND_PROBES).runtimes
+    ):
+        stages["counters"] = Stage(search.explore_counters)
+    return stages

@@ -1,4 +1,4 @@
-"""Keeps a corpus bounded. A full one is followed by an empty generation, which the search fills again.
+"""Keeps a corpus bounded. A full one is followed by a generation that starts with its best part.
 
 A generation is a feed. Its name has the interval in which it began, so concurrent coordinators agree on it.
 """
@@ -7,12 +7,25 @@ import logging
 import time
 from collections.abc import Iterable, Iterator
 
+from msgspec import msgpack
+
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.records import CorpusExtended
+from forkhunt.cluster.tasks import decompress_items
+from forkhunt.model.corpus_distillation import distill_corpus
 from forkhunt.model.work import CorpusEntry
 
 _logger = logging.getLogger(__name__)
+
+
+def _read_entries(feed: Feed) -> list[CorpusEntry]:
+    """Return the entries of `feed`. Streams, and the entries of each, are in the order of their age."""
+    items = []
+    for stream in feed.indexes:
+        items += [item for block in feed.blocks.get(stream, ()) for item in decompress_items(block)]
+        items += feed.tails.get(stream, ())
+    return list(map(msgpack.Decoder(CorpusEntry).decode, items))
 
 
 def create_corpus_records(
@@ -24,7 +37,13 @@ def create_corpus_records(
     interval = int(time.time() // tuning.CORPUS_GENERATION_INTERVAL_S)
     next_name = f"{campaign.get_corpus_name()}/{interval:012}"
     if feed.size >= tuning.MAX_CORPUS_SIZE and next_name > name:
-        _logger.info("corpus %s has reached %d bytes; generation %s follows", name, feed.size, next_name)
+        # The state lacks the new generation until its first records are saved.
+        if state.distilled_generations.get(name) != next_name:
+            state.distilled_generations[name] = next_name
+            _logger.info("corpus %s has reached %d bytes; generation %s follows", name, feed.size, next_name)
+            for entry in distill_corpus(_read_entries(feed), tuning.MAX_CORPUS_SIZE // 2):
+                added.update(entry.features)
+                yield CorpusExtended(next_name, entry)
         name, feed = next_name, Feed()
     for entry in entries:
         # The stages' records steer toward bugs that were seen, so they have a reserve.

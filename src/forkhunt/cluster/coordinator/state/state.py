@@ -385,6 +385,11 @@ class CoordinatorState(Struct, dict=True):
         """The number of feeds, which only grows, and the results of `list_generations` at that number."""
         return 0, {}
 
+    @cached_property
+    def distilled_generations(self) -> dict[str, str]:
+        """By full generation of a corpus: the next one, which this process has begun to write (corpus.py)."""
+        return {}
+
     def get_activity(self) -> ActivityIndex:
         """Return the current index of the build sets."""
         self._activity.apply_changes()
