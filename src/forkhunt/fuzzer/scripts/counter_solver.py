@@ -6,6 +6,7 @@ by equal steps, the root is the count to run, whatever the limits of the generat
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import chain
 from typing import Final
 
 import numpy as np
@@ -24,6 +25,8 @@ from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget, charge_wor
 _COUNT_STEP: Final = 2
 # A loop's body is a drawn one, repeated one of these times, and then perhaps a decision.
 _REPETITION_COUNTS: Final = (1, 1, 1, 4, 16)
+# Half of the bodies are one operation, of any kind that this many drawn ones have.
+_POOLED_BODY_COUNT: Final = 16
 # The single-node stage often reaches a comparison that flips within this much work.
 _MIN_LOOP_WORK: Final = 100_000
 _MAX_SAMPLE_WORK, _MAX_LOOP_WORK = 100_000, 12 * WORK_PER_SECOND
@@ -127,7 +130,13 @@ class CounterSolver:
         sampler.reset_swarm(0.0)
         setup = scripting.generate_setup(sampler, is_within_budget=False)
         sampler.reset_swarm()
-        body = tuple(scripting.generate_loop_body(sampler)) * self._random.choice(_REPETITION_COUNTS)
+        body = tuple(scripting.generate_loop_body(sampler))
+        if self._random.getrandbits(1):
+            # The cheapest loop for a counter of one kind of input has nothing else, and is seldom drawn.
+            bodies = (scripting.generate_loop_body(sampler) for _ in range(_POOLED_BODY_COUNT))
+            by_kind = {operation.kind: operation for operation in chain.from_iterable(bodies)}
+            body = (self._random.choice([*by_kind.values()]),)
+        body *= self._random.choice(_REPETITION_COUNTS)
         self.solve_loop(setup, body + _DECISIONS[: self._random.getrandbits(1)])
 
     def solve_loop(self, setup: Item, body: tuple[Item, ...]) -> None:
