@@ -119,7 +119,9 @@ class CounterSolver:
             self._run_counts[item.comparison] += 1
             del self.solutions[item.comparison]
         placement = self._create_placement(solution.comparison[0])
-        return self._explorer.explore_loop(solution.script, placement, 2 * _MAX_LOOP_WORK, solution.work // 8)
+        # The work of an iteration can grow with the state.
+        work_limit = min(4 * solution.work, 2 * _MAX_LOOP_WORK)
+        return self._explorer.explore_loop(solution.script, placement, work_limit, solution.work // 8)
 
     def _create_placement(self, client: str) -> Placement:
         observer = next((name for name in self._runtimes if name != client), client)
