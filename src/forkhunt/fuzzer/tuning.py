@@ -72,8 +72,8 @@ FAULTLESS_HEIGHT_MS: Final = 220
 
 # Weights by event limit. The lower takes a third of a second, and long campaigns also draw the higher.
 DEEP_EVENT_LIMIT_WEIGHTS: Final = {160_000: 30, 640_000: 1}
-# Each raised limit (limit_growth.py) gets about this multiple of the work of the ordinary deep scenarios.
-RAISED_LIMIT_WEIGHT: Final = 0.2
+# Divided by the factor of a raised limit (limit_growth.py), which then adds about a tenth of work.
+RAISED_LIMIT_WEIGHT: Final = 0.03
 # However far the limits are raised. It is well within the capacity of a run.
 MAX_DEEP_EVENT_COUNT: Final = 2_000_000
 # Even in the largest cluster, a deep scenario can pass a window of 64 heights.
