@@ -8,3 +8,5 @@ Date: 2027-01-09
 scripts. Only one unit, after 158 seconds, saw any deviation or divergence. It returned a candidate.
 
 **Fix.** None is needed: the bug is rarely reached, and was kept when it was.
+
+The [counter solver](../decisions/counter-solver.md) now reaches it.

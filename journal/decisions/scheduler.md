@@ -18,7 +18,7 @@ the sanitizer 4% and the solver 4%.
 - **Deep stages start after 30% of a unit,** and a long hit is cut off after its divergence. In a short campaign on set A, replays
   and analyses had taken 86% of the CPU. The gain of these two was not measured apart from the changes to triage.
 - **Weights favor the hardest bugs.** Shallow ones fall in the first minutes at any weight.
-- **A full corpus is followed by an empty one,** at most once an hour. Evicting single entries would break the pinned versions that
+- **A full corpus is followed by a [distilled one](corpus-distillation.md),** at first by an empty one, at most once an hour. Evicting single entries would break the pinned versions that
   make a unit repeatable. Without the hourly limit, a large fleet would refill it every few seconds, and the log keeps every entry.
 
 ## Each part switched off

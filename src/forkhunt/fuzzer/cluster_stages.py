@@ -126,7 +126,8 @@ class DeepStage(ClusterStage):
         [event_limit] = self._random.choices(list(limits), list(limits.values()))
         event_limit = max(event_limit, tuning.MIN_DEEP_HEIGHT_LIMIT * height_event_count)
         scale = self._draw_limit_scale()
-        event_limit = min(scale * event_limit, max(event_limit, tuning.MAX_DEEP_EVENT_COUNT))
+        raised_limit = min(tuning.MAX_RAISED_EVENT_COUNT, tuning.MAX_RAISED_HEIGHTS * height_event_count)
+        event_limit = max(event_limit, min(scale * event_limit, raised_limit))
         # Slow builds get fewer heights, so that a run with shadows and restarts still reaches its end.
         affordable_count = tuning.MAX_RUN_WORK / 4 / max(1, self._unit.work_per_event)
         max_heights = int(min(event_limit, affordable_count)) // height_event_count

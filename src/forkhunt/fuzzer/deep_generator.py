@@ -46,7 +46,7 @@ def generate_deep_scenario(
     """Return a new scenario with at least the campaign's heights, and usually at most `max_heights`."""
     random, protocol, names = generator.random, generator.protocol, generator.names
     # Small sizes are the likeliest, so a raised limit alone would seldom be approached.
-    min_heights = max(tuning.MIN_DEEP_HEIGHTS, max_heights // limit_scale if limit_scale > 1 else 0)
+    min_heights = max(tuning.MIN_DEEP_HEIGHTS, max_heights // limit_scale * (limit_scale > 1))
     heights = max(generator.options.heights, draw_size(random, min_heights, max_heights))
     scenario = create_cluster(random, protocol, node_count, heights + _TAIL_HEIGHTS)
     # Transactions meet their predicted state only while every height takes one round.

@@ -74,8 +74,9 @@ FAULTLESS_HEIGHT_MS: Final = 220
 DEEP_EVENT_LIMIT_WEIGHTS: Final = {160_000: 30, 640_000: 1}
 # Divided by the factor of a raised limit (limit_growth.py), which then adds about a tenth of work.
 RAISED_LIMIT_WEIGHT: Final = 0.03
-# However far the limits are raised. It is well within the capacity of a run.
-MAX_DEEP_EVENT_COUNT: Final = 2_000_000
+# However far the limits are raised. Beyond these, an executor needs 2 GiB, and a recovery runs out of fuel.
+MAX_RAISED_EVENT_COUNT: Final = 1_300_000
+MAX_RAISED_HEIGHTS: Final = 10_000
 # Even in the largest cluster, a deep scenario can pass a window of 64 heights.
 MIN_DEEP_HEIGHT_LIMIT: Final = 70
 MIN_DEEP_HEIGHTS: Final = 12

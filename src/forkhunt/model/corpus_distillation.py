@@ -1,4 +1,7 @@
-"""Selects the part of a full corpus that starts its next generation (journal/decisions/scheduler.md)."""
+"""Selects the part of a full corpus that starts its next generation.
+
+See journal/decisions/corpus-distillation.md.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence

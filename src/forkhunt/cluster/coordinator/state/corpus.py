@@ -9,10 +9,10 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import msgpack
 
+from forkhunt.cluster.batches import decompress_items
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.state import CampaignState, CoordinatorState, Feed
 from forkhunt.cluster.records import CorpusExtended
-from forkhunt.cluster.tasks import decompress_items
 from forkhunt.model.corpus_distillation import distill_corpus
 from forkhunt.model.work import CorpusEntry
 
