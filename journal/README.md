@@ -63,8 +63,10 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Checking acknowledged writes](decisions/lost-writes.md) |
 | 2027-01-10 | [Checking the weights of an Ethereum fork choice](decisions/ethereum-weights.md) |
 | 2027-01-10 | [Costs, budgets and memory of Ethereum runs](decisions/ethereum-costs.md) |
+| 2027-01-10 | [Counts beyond the generators' limits](decisions/counter-solver.md) |
 | 2027-01-10 | [Coverage as feedback for daemons](decisions/daemon-feedback.md) |
 | 2027-01-10 | [Coverage of native builds, by breakpoints](decisions/breakpoints.md) |
+| 2027-01-10 | [Distilling a full corpus](decisions/corpus-distillation.md) |
 | 2027-01-10 | [Edited messages at a daemon's send function](decisions/message-edits.md) |
 | 2027-01-10 | [Events are records, and a cursor is a causal frontier](decisions/events.md) |
 | 2027-01-10 | [Every blocker has an owner and a next step](decisions/owners-and-next-steps.md) |

@@ -1,0 +1,19 @@
+# Distilling a full corpus
+
+Date: 2027-01-10
+
+## Problem
+
+At 64 MiB the corpus restarted empty. That lost the lifting attempts, the surveys and the rare parents. Every feature was then new again, so a fleet filled the next
+generation within seconds with what the first minutes of any campaign find.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A set cover, as in `afl-cmin` | An entry has only the features that were new, so no entry covers another. It would need a rerun of every scenario. |
+| Keep only the best scenarios | The features of the others would be new again, and refill the corpus. |
+| **Keep the best scenarios, the latest records, and the features of the other scenarios** | Chosen. A feature takes 9 bytes, and its scenario kilobytes. |
+
+A scenario's value is the probability that it is chosen as a parent, for each byte. The new generation is a feed like any other, so a pinned version still means one corpus. A
+coordinator writes it once, and a crash meanwhile leaves a smaller one. The hourly limit stays, since the log keeps every generation.
