@@ -17,8 +17,8 @@ the process. Now the corpus has the pending solutions and the runs, so a unit st
 | A solution runs with the probability of three times the sample's work over its own | A balance of work would need shared state. |
 | The weight of a solution is the inverse square of its work, which each earlier run of that comparison multiplies by 16 | Concurrent units would all run the cheapest one. |
 | Random scripts continue from the end of the loop, as in `single_node` | Two decisions show only an effect on the ledger. |
-| Half of the loops repeat one operation, of a uniformly drawn kind | A loop of only submissions was 2% of the drawn ones. |
-| A run ends at four times its predicted work | One solution of a loop with a growing state took 24 s. |
+| Half of the loops repeat one operation, of a uniformly drawn kind | A loop of only submissions was an estimated 2% of the drawn ones. |
+| A run ends at four times its predicted work | One solution ran into the limit of 24 s. |
 
 The stage alone reached a wrong value on the five bugs in 19 of 20 trials of 20 seconds of work, in a median of 3.6. The bugs are in
 `benchmarks/patches/counters/` and `tests/search/patches/round-total-4096.patch`. The four others were written with the prototype, so they show only reachability.
