@@ -281,7 +281,7 @@ class CodeSearch:
             faults.add_crash: 6,
             faults.add_restart: 1,
             add_race: 4,
-            lambda: faults.add_restart_cycles(requests): 3 * requests.has_requests,
+            lambda: faults.add_restart_cycles(requests): 6 * requests.has_requests,
             faults.add_other_crash: 2 * is_cluster,
             faults.add_interruption: 3 * is_cluster,
             lambda: faults.add_rotation(requests): 5 * is_cluster,

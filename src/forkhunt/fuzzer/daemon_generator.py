@@ -60,7 +60,7 @@ class DaemonGenerator:
         if self._has_workload and (self._is_single_node or random.random() < tuning.EVEN_PROBABILITY):
             if random.random() < tuning.OCCASIONAL_PROBABILITY:
                 return self._faults.add_requests(requests)
-            if random.random() < 1 / 3:
+            if random.random() < tuning.EVEN_PROBABILITY:
                 return self._first_faults.add_restart_cycles(requests)
             # Earlier faults make requests fail and runs longer, so half of these have none of them.
             faults = random.choice((self._faults, self._first_faults))
