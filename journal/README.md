@@ -74,6 +74,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Graceful stops, membership and logins for described daemons](decisions/operator-actions.md) |
 | 2027-01-10 | [Images, bisection, the debugger and regression tests](decisions/from-an-image-to-a-debugger.md) |
 | 2027-01-10 | [Log lines that no pattern needs](decisions/log-filter.md) |
+| 2027-01-10 | [Many attempts in one run of a daemon](decisions/many-attempts-in-a-run.md) |
 | 2027-01-10 | [One bounded regression set for each protocol](decisions/regression-set.md) |
 | 2027-01-10 | [One description for all releases of a daemon](decisions/one-description-for-all-releases.md) |
 | 2027-01-10 | [One revision for what a daemon observes](decisions/behavior-revisions.md) |
@@ -326,6 +327,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A run with over 32 MiB of inputs had no recording](bugs/recordings-over-32-mib.md) |
 | 2027-01-10 | [A slow start-up removed every fault](bugs/faults-lost-to-start-up.md) |
 | 2027-01-10 | [A vote that preceded its quorum by any time got no report](bugs/votes-before-their-quorum.md) |
+| 2027-01-10 | [A vote that was only logged counted as an equivocation](bugs/vote-that-was-only-logged.md) |
 | 2027-01-10 | [All nodes of a daemon started in the same nanosecond](bugs/equal-clocks-at-the-start.md) |
 | 2027-01-10 | [An endless loop got no scenario, or `clean`](bugs/endless-loops.md) |
 | 2027-01-10 | [An unchanged minority held the fix of a bug that the majority shared](bugs/unchanged-minority-held-a-true-fix.md) |

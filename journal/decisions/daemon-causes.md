@@ -56,3 +56,15 @@ and the check of a compacted revision for etcd 18667. The fixes of both are in c
 Tracing all blocks would not help, since those lines are in the passing runs too. Tiny helpers led most lists, so a function gets a bonus for its size.
 
 Of three saved public bugs, none had its fixed function among the first three locations. The minimized form of etcd 14571 had it third.
+
+Two kinds of evidence now precede the traced lines: the functions in which the minimized scenario suspends a thread, and the build's own lines that a failure cites.
+ASA-2025-003 panics in its fixed function, which every run executes.
+
+Tried on the stored runs of four minimizations, without a gain:
+
+| Idea | Result |
+|---|---|
+| A larger penalty for lines of other nodes, and one for lines that all nodes ran | The first three locations of etcd 14370, 18667 and NATS 6888 were unchanged. Those of 14571 moved to the faulty node, but not to `Recover`. |
+| Lines that only the correct nodes ran, for etcd 18667 | The branch that drops the read has no block of its own, so no trace has it. |
+
+The best lines of 14370 and 14571 are those of timers, which run because a failing run lasts longer. A divergence has no time by which they could be excluded.

@@ -61,3 +61,23 @@ times as many runnable processes as cores, so only two seeds finished. Cells are
 Both bugs are two steps deep, and the unguided series aims at requests and file operations already. A small test daemon whose bug needs a crash within
 its recovery took a median of 7 runs either way, over 11 seeds. Feedback can only pay on deeper bugs, and in campaigns whose corpus has stopped growing: at 300 core-seconds,
 a third to a half of all runs are still new. The comparison needs trials of hours.
+
+## Targets instead of parents
+
+The weight of a parent was the rarity of its code. Every extension has all the code of its ancestors, and some incidental branch besides. So the newest
+parent always won: in one search of etcd, half of 45 consecutive runs descended from one scenario, with up to 69 requests and 6 crashes. The cubed counts also made
+a large operation worthless once a few descendants had it.
+
+The search now draws a block first, by the inverse root of its count, and then a short parent that has it. A series returns to its first run in a third of its steps.
+
+It still does not pay. These are the core-seconds to the first hit at 56dfddfa, in trials of 360 that ran at the same time. A model assigned the hits to the bugs.
+
+| Bug | On: seed 11; 12 | Off: seed 11; 12 |
+|---|---|---|
+| etcd 14370 | None; 106 | 21; 112 |
+| etcd 14382 | None; 169 | None; 30 |
+| etcd 14685 | None; 109 | None; 111 |
+| Runs on 3.5.4 and 3.5.5 together | 382; 728 | 620; 637 |
+
+All three bugs run only code that passing runs have too, and [restart cycles](many-attempts-in-a-run.md) find them without feedback. A guided series takes
+runs from those. The bugs that feedback could help with, such as etcd 20271, were hit by neither side in such short trials.

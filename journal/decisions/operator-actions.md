@@ -49,4 +49,11 @@ Generated series with a change forced into each, for 100 s on one core, before t
 With logins, six of etcd's eight finish. One is the public issue 18667. In the last, a joining member crashed four times during its first start, and then never caught up.
 That was not confirmed outside the simulator. The stall of hashicorp/raft is its known snapshot loop. That of NATS had no fault: two servers kept closing each other's route as a duplicate.
 
-The NATS and ZooKeeper descriptions have no `membership` yet.
+## NATS and ZooKeeper
+
+- The members of NATS are the replicas of its stream. A join sets their number to that of all nodes. Adding one to the current number was rejected, because two sponsors
+  with old lists could scale the stream down again.
+- A metadata leader of 2.14.10 that removes itself stays a replica, and the request gets no reply. The gateway then removes it from the stream. The trial
+  before a campaign accepts a confirmed change without a reply.
+- In 30 runs of 2.15.3 with a change each, 28 finished. In two runs of five nodes, the initial servers kept closing each other's routes as duplicates, before any change.
+- ZooKeeper uses incremental reconfiguration, which 3.4 lacks. So `membership = false` removes the table from a build. Only runs without faults were tried.
