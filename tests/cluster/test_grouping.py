@@ -9,7 +9,7 @@ from msgspec import structs
 
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.http import views
+from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.model.behavior import Behavior
 from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Report
@@ -174,8 +174,8 @@ def test_reports_are_linked_again_only_after_a_change(cluster, worker, analyze, 
     worker.submit_outcome(worker.take_task(tasks.ScenarioTask), tasks.Explored(result))
     minimized = structs.replace(report, cause=create_cause("a", 1))
     worker.submit_outcome(worker.take_task(tasks.MinimizeTask), tasks.Minimized(minimized))
-    link_reports = Mock(wraps=views.link_reports)
-    monkeypatch.setattr(views, "link_reports", link_reports)
+    link_reports = Mock(wraps=grouping.link_reports)
+    monkeypatch.setattr(grouping, "link_reports", link_reports)
 
     def get_link():
         return cluster.admin.list_reports(analyze.campaign)[0].merged_into
