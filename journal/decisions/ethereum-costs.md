@@ -32,7 +32,45 @@ and ended after 321.
 - Each budget allows a minimum number of runs, however costly. For such a daemon, the minimizer first tries one node for each client.
 - An executor reserves `limits.resident_mib` for each node before a run. A declared size is known before the first process starts.
 
+## A second profile
+
+`perf`, and the CPU clock of each process, for 2 Prysm and 2 Lodestar nodes up to epoch 2. The run took 56 core-seconds on a loaded host.
+
+| Process | Own time | Supervisor's time | Of both, start-up |
+|---|---|---|---|
+| Lodestar's beacon node | 10.8 | 3.6 | 7.1 |
+| Lodestar's validator client | 4.1 | 1.5 | 3.6 |
+| Prysm's beacon node | 2.8 | 1.1 | 0.6 |
+| Prysm's validator client | 0.8 | 0.5 | 0.2 |
+| The sidecar | 0.2 | 0.1 | |
+
+The reference model took about 3 core-seconds. BLS was a tenth of Lodestar's own time and a quarter of Prysm's, far less than I had guessed.
+
+| Change | Gain by itself, from one run each |
+|---|---|
+| One process for both of Lodestar's commands, and one bundle for each of its threads | A node's start fell from 10.6 to 3.8 core-seconds, and its whole run from 20.1 to 11.9. |
+| V8 without its own threads and TurboFan, and with a larger first heap | From 11.9 to 10.8, and from 50,000 supervised calls to 31,000 |
+| Go's monitor thread sleeps in packed builds too | 12 Prysm nodes fell from 69 to 61 core-seconds. |
+| The minimizer tries only equal stakes | Roundings of the stakes had been about two thirds of the runs of two minimizations. |
+
+- [The monitor's sleeps](go-monitor.md) had never applied to a packed build, because the test for Go code searched the compressed bytes. A trace of
+  the calls showed that.
+- Lodestar 2.2.0 has no option to run without its network thread.
+- The first bundle connected to no peer. A package loads its CRC-32C code by a computed path, and logs the failure only at the debug level.
+- Without Maglev too, a short run gained 10%, and one of 80 slots lost 20%. `GOGC` changed nothing.
+- Not built: ADX and SHA instructions for the clients, which by the profile would gain about 8% and tie bundles to newer processors. A code cache
+  for V8 would gain half a second for each start, but a build must be reproducible, and that was not checked for such a cache.
+
+The cheaper start had a cost of its own. Its work fell below the threshold for shared clusters, so each unit had two scenarios and an audit. A
+description that raises `limits.startup_seconds` now always shares them.
+
+## Budgets of triage
+
+- The work clock counts calls. It had a fifth of a run's CPU time, so the 12 core-minutes of the test of a fix were an hour. With
+  `limits.work_factor`, a run of 29 core-seconds has 21 seconds of work.
+- Each concurrent unit stored its own report of a frequent bug, and each report cost a minimization. Native builds now store three for each symptom.
+- A finding of such a daemon has only its minimized form, so it needs 100 replays of two nodes instead of a further 100 of four.
+
 ## Not done
 
-Confirming a finding still takes 200 replays, which exceeds 2 core-hours. With 8 GiB of cache, a 16-node branch takes 126 core-seconds.
-Admission does not correct a declared size that is too small.
+Admission does not correct a declared size that is too small. `limits.work_factor` is declared, and nothing checks it.

@@ -31,6 +31,7 @@ now reads the nodes' own `config.yaml` from the log.
 
 A wrong fork choice rarely forks or stalls a chain. The standard debug endpoint gives a node's tree, weights and checkpoints. The plug-in checks
 the checkpoints against the blocks, and the head against the node's own weights. To check the weights would need the votes that the node has counted, which no API gives.
+They are now [checked against a range](ethereum-weights.md).
 
 The first data showed Prysm's head one block behind, with a weight of 0 for new blocks. Prysm computes a third of a slot in whole seconds,
 so with 2-second slots it gave no proposer boost and took every block for late. Slots now last 3 seconds. The check also allows the parent of a block of the current slot.
