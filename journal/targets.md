@@ -70,7 +70,9 @@ Each row is the median and range of three alternating runs on one core, against 
 |---|---|---|---|
 | An exported test fails on the faulty build, and passes on the correct one | For 10 of 10 seeded bugs | See [the decision](decisions/from-an-image-to-a-debugger.md) | `forkhunt regression-test export`, then `run` |
 | From a bundle to the commit among 30, in at most 5 minutes | raftkv: 60 s with compiling, and 28 s with a warm Go cache, on 4 cores ([the check](checks/tester-workflow.md)) | d5a97a72, 9df5e51a | `forkhunt bisect` |
-| Progress within 5 s | **Missed:** `debug` is silent for up to 11 s, and `run` for 30 s outside a terminal | 9df5e51a | The same check |
+| Progress within 5 s, and times on a small and a large input | A line every 3 s in the first minute, and later after 5% of the elapsed time. `findings list --json` of 100,000 findings was silent for 6.4 s, and was not measured after its fix. **Not timed:** `check` ([the decision](decisions/progress.md)) | 65ef9feb to 79f3893a | `python benchmarks/commands.py` |
+| Webhooks deliver at least once across a failover | Yes, with the scheduler and the sender killed during a delivery, in 10 of 10 runs | f77fe918 | `pytest tests/cluster/test_webhooks.py` |
+| What `clean` is worth does not slow the gate | 0.1 ms of CPU for a query with 60,000 changed functions, after 204 ms for the first. No p99 was measured under a fleet's load. | f7e238a2 | [The decision](decisions/worth-of-a-verdict.md) |
 
 ## Ethereum
 
