@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from forkhunt.cluster.coordinator import tuning
-from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.gate import campaign_reasons, gate
 from forkhunt.cluster.coordinator.http import token_check
 from forkhunt.cluster.coordinator.replication import log, quorum
 from forkhunt.cluster.coordinator.state import reruns, retirement
@@ -91,7 +91,7 @@ def ignore_reports() -> None:
 
 
 def ignore_stops() -> None:
-    gate._find_early_close = lambda campaign: ()
+    campaign_reasons._find_early_close = lambda campaign: ()
 
 
 def prune_evidence() -> None:
