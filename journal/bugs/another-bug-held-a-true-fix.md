@@ -21,4 +21,8 @@ This was the third failure of the demo in which [a wrong name](blame-for-a-later
 The first attempt excused a shared step only if the other build had a proven fault there. A shadow's fault often vanishes when that build runs the node
 itself, and the third case of the test failed.
 
+**Measured.** Short searches on the demo's builds gave 177 more blocking reports with at most 16 nodes and 40 heights. At b1d8f9ff, two were inconclusive on the
+correct builds after minimization: one of each row, the first with `weak_evidence` as in the failed demo. With the fix, all 177 have a corrected step and no
+dispute in their first trial with shadows. These reports were not used to write it.
+
 **Tests.** `test_bug_of_another_old_build_does_not_hold_a_fix` and `test_fault_at_an_earlier_height_explains_a_deviation`.
