@@ -101,6 +101,7 @@ Entries describe the project as it was on their date.
 
 | Date | Entry |
 |---|---|
+| 2027-01-10 | [A campaign on unpatched Prysm and Lodestar](checks/ethereum-unpatched.md) |
 | 2027-01-10 | [A check of the regression set, retirement and pull-request checks](checks/gate.md) |
 | 2027-01-10 | [Check of images, bisection, the debugger, regression tests and daemon operations](checks/tester-workflow.md) |
 | 2027-01-10 | [Check of scheduling, restores and read tokens](checks/cluster.md) |

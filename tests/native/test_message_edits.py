@@ -213,6 +213,13 @@ def test_units_share_one_sweep_and_then_edit_at_random(tmp_path):
     assert list_edits(runs[4 + len(sweep_runs) :])
 
 
+@pytest.mark.slow
+def test_first_iteration_on_a_daemon_with_a_slow_start_up_has_edits(tmp_path):
+    unit = create_cluster(tmp_path, settings="limits.startup_seconds = 10\n").create_unit(0, [])
+    MessageStage(unit).run_iteration()
+    assert list_edits(unit.counter.runs)
+
+
 def test_mutants_change_an_edit_and_keep_its_node(tmp_path):
     cluster, edit = create_cluster(tmp_path), create_edit("index", "add", 1000)
     cluster.run(edit)

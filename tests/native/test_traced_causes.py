@@ -45,6 +45,7 @@ def analyze(simulator, hit, *known_causes, **options):
     return LocalEngine(simulator).analyze(candidate, known_causes, **options)
 
 
+@pytest.mark.slow
 def test_finding_of_a_daemon_with_a_slow_start_up_has_only_its_minimized_form(tmp_path):
     simulator = load_simulator(tmp_path, "limits.startup_seconds = 10")
     hit, engine = create_hit(simulator, create_clock_jump(0), *NOISE), LocalEngine(simulator)

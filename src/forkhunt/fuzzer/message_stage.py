@@ -33,7 +33,7 @@ from forkhunt.model.node_rules import format_edit_effect, list_effects
 from forkhunt.model.scenario import Edit, Match, Observe, Record, Scenario, add_rules
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scenario_factory import create_scenario
-from forkhunt.runtimes.descriptions import get_description
+from forkhunt.runtimes.descriptions import get_description, has_slow_startup
 from forkhunt.simulator.result import RunResult
 
 # An edit that has changed no message gets a second run: a failure can have ended the first too early.
@@ -170,6 +170,11 @@ class MessageStage:
         if missing:
             lowest_index = min(index for _, index in missing)
             self._run_survey(sweep, *random.choice([key for key in missing if key[1] == lowest_index]))
+            # A unit of such a daemon has one iteration, and starts before the others' surveys are stored.
+            if has_slow_startup(self._unit.simulator.runtimes.values()) and (
+                cases := sweep.list_next_cases()
+            ):
+                self._run_cases(sweep, cases)
         elif cases:
             self._run_cases(sweep, cases)
         elif surveys := [survey for survey in sweep.surveys if survey.fields]:
