@@ -77,6 +77,23 @@ def test_overloaded_triage_prefers_hits_that_are_small_or_fit_no_cause(
     assert len(sampler.take_samples(builds)) == expected_count
 
 
+def test_samples_of_endless_classes_wait_for_the_search_and_none_is_dropped(monkeypatch):
+    monkeypatch.setattr(tuning, "MIN_OVERLOAD_SAMPLE_COUNT", 0)
+    duplicates = [create_duplicate(str(index), is_unexplained=index >= 90) for index in range(100)]
+    sampler, builds = create_sampler(*duplicates)
+
+    def take_all(analysis_seconds, search_seconds):
+        builds.cpu_seconds = {"analyze": analysis_seconds, "explore": search_seconds}
+        rounds = (sampler.take_samples(builds) for _ in range(100))
+        return [int(sample.hit_class) for samples in rounds for sample in samples]
+
+    first = take_all(100, 100)
+    assert (sorted(first[:10]), len(first) < 30) == (list(range(90, 100)), True)
+    second = take_all(400, 400)
+    assert 0 < len(second) < 30
+    assert sorted(first + second + take_all(400, 10_000)) == list(range(100))
+
+
 def test_costly_hit_waits_after_one_analysis_of_its_class():
     duplicates = (create_duplicate(name, 10 * tuning.CHEAP_SAMPLE_COST) for name in ("analyzed", "new"))
     sampler, builds = create_sampler(*duplicates, analyzed=1)

@@ -116,6 +116,9 @@ MIN_SAMPLES_PER_CLASS: Final = 3
 ANALYSIS_SHARE: Final = 0.1
 # From this multiple of that share, most samples wait after one such analysis, so that the search goes on.
 MAX_ANALYSIS_LOAD: Final = 2
+# From then on, a build set gets this many samples, and that many for the square root of its search's seconds.
+MIN_OVERLOAD_SAMPLE_COUNT: Final = 60
+OVERLOAD_SAMPLE_FACTOR: Final = 2.0
 # The limits of samples from `MAX_ANALYSIS_LOAD` on. Costs are in events times atoms
 # (journal/decisions/signatures.md).
 MAX_OVERLOAD_SAMPLE_COST: Final = 3_000_000
@@ -125,9 +128,11 @@ SMALL_SAMPLE_COST: Final = 300_000
 EXPLAINED_SAMPLE_WEIGHT: Final = 12
 # In events times atoms. A costlier sample must wait proportionally longer.
 CHEAP_SAMPLE_COST: Final = 10_000_000
-# A daemon's hit that lacks this percentage of its nearest cause's lines is analyzed up to that load.
+# A daemon's hit that lacks this percentage of its nearest cause's lines is analyzed while triage has less
+# than the larger of these shares of the CPU. The limit of a closer hit falls toward the smaller one.
 NOVEL_DISTANCE: Final = 25
-MAX_TRACED_LOAD: Final = 6
+MIN_TRACED_SHARE: Final = 0.1
+MAX_TRACED_SHARE: Final = 0.6
 # Every executor holds the known causes, so further samples of a class that found nothing new add none.
 MAX_CAUSES_PER_CLASS: Final = 32
 MAX_SAMPLES_PER_UNIT: Final = 2

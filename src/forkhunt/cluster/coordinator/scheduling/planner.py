@@ -10,6 +10,7 @@ from typing import Final, TypeGuard
 from forkhunt.cluster.api import compute_id
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.scheduling.fleet import Fleet, get_checked_build_set
+from forkhunt.cluster.coordinator.scheduling.sampling import get_search_seconds
 from forkhunt.cluster.coordinator.scheduling.shares import Shares
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.coordinator.state.hints import Queue
@@ -38,7 +39,6 @@ from forkhunt.cluster.tasks import (
 _PLAIN_TASK_TYPES: Final = (ScenarioTask, MinimizeTask, ExploreTask, AuditTask)
 # The order of `find_urgent_tasks`.
 TASK_ORDER: Final = (ConfirmTask, AnalyzeTask, RecheckTask, *_PLAIN_TASK_TYPES, RerunTask)
-_KINDS_BESIDE_THE_SEARCH: Final = tuple(get_kind(item) for item in TASK_ORDER if item is not ExploreTask)
 
 
 def find_urgent_tasks(state: CoordinatorState, fleet: Fleet, shares: Shares, queue: Queue) -> Iterator[Task]:
@@ -335,10 +335,8 @@ def _find_rechecks(state: CoordinatorState, builds: BuildState, fleet: Fleet) ->
 
 def _get_urgent_confirmation_limit(builds: BuildState, fleet: Fleet) -> int | None:
     """Replays can take hours. Once they have had more CPU than the search, it gets half of the executors."""
-    seconds = builds.cpu_seconds
-    # The stages of the search are the kinds that no task has.
-    search_seconds = sum(seconds.values()) - sum(seconds.get(kind, 0) for kind in _KINDS_BESIDE_THE_SEARCH)
-    if seconds.get(get_kind(ConfirmTask), 0) <= search_seconds + tuning.UNSHARED_CONFIRMATION_S:
+    confirmation_seconds = builds.cpu_seconds.get(get_kind(ConfirmTask), 0)
+    if confirmation_seconds <= get_search_seconds(builds) + tuning.UNSHARED_CONFIRMATION_S:
         return None
     return max(0, fleet.executor_count // 2 - len(builds.get_tasks(ConfirmTask).keys() & fleet.leases.keys()))
 

@@ -2,15 +2,24 @@
 
 import bisect
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Final, NamedTuple, get_args
 
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.state import BuildState
-from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, get_kind
+from forkhunt.cluster.tasks import AnalyzeTask, ConfirmTask, ExploreTask, Task, get_kind
 from forkhunt.model.finding import Reproduction
 from forkhunt.model.work import DuplicateHits
+
+_KINDS_BESIDE_THE_SEARCH: Final = tuple(get_kind(item) for item in get_args(Task) if item is not ExploreTask)
+
+
+def get_search_seconds(builds: BuildState) -> float:
+    """Return the CPU time of the units of `builds`. Each of their stages is a kind of its own."""
+    return sum(
+        seconds for kind, seconds in builds.cpu_seconds.items() if kind not in _KINDS_BESIDE_THE_SEARCH
+    )
 
 
 class Sample(NamedTuple):
@@ -37,6 +46,8 @@ class HitSampler:
 
     def __init__(self) -> None:
         self._pools: defaultdict[str, dict[tuple[str, bool], _ClassPool]] = defaultdict(dict)
+        # By build set, the samples of WebAssembly and other untraced hits that were taken.
+        self._taken_counts: Counter[str] = Counter()
 
     def offer_sample(
         self, builds: BuildState, duplicate: DuplicateHits, finder: str, rerun_of: str | None = None
@@ -50,10 +61,15 @@ class HitSampler:
         del pool.samples[tuning.MAX_WAITING_SAMPLES :]
 
     def take_samples(self, builds: BuildState) -> list[Sample]:
-        """Remove and return the samples to analyze now, first of the classes that most recently paid."""
+        """Remove and return the samples to analyze now, first those that fit no known cause."""
         seconds = builds.cpu_seconds
         triage_seconds = sum(seconds.get(get_kind(kind), 0) for kind in (AnalyzeTask, ConfirmTask))
-        load = triage_seconds / (tuning.ANALYSIS_SHARE * sum(seconds.values()) or 1)
+        share = triage_seconds / (sum(seconds.values()) or 1)
+        load = share / tuning.ANALYSIS_SHARE
+        # Known bugs add classes without end, so one analysis for each would take most of the CPU.
+        growth = tuning.OVERLOAD_SAMPLE_FACTOR * math.sqrt(get_search_seconds(builds))
+        allowance = tuning.MIN_OVERLOAD_SAMPLE_COUNT + growth
+        can_sample = load < tuning.MAX_ANALYSIS_LOAD or self._taken_counts[builds.id] <= allowance
         tasks = builds.get_tasks(AnalyzeTask).values()
         running = {task.split for task in tasks if isinstance(task, AnalyzeTask)}
         ready = []
@@ -64,14 +80,18 @@ class HitSampler:
                 failed_count = builds.consecutive_duplicate_counts.get(hit_class, 0)
                 count = weight * (1 + failed_count * max(1, cost / tuning.CHEAP_SAMPLE_COST))
                 if pool.distance:
-                    if load < _compute_load_limit(pool.distance, failed_count):
-                        ready.append((count / pool.distance, cost, (hit_class, is_unexplained)))
-                elif count <= _compute_sample_limit(
+                    if share < _compute_traced_share(pool.distance, failed_count):
+                        ready.append((not is_unexplained, count / pool.distance, cost, hit_class))
+                elif can_sample and count <= _compute_sample_limit(
                     load, pool.offered_count, cost, is_unexplained=is_unexplained
                 ):
-                    ready.append((count, cost, (hit_class, is_unexplained)))
+                    ready.append((not is_unexplained, count, cost, hit_class))
         chosen = sorted(ready)[: tuning.MAX_SAMPLES_PER_UNIT]
-        return [self._pools[builds.id][key].samples.pop(0) for *_, key in chosen]
+        pools = [
+            self._pools[builds.id][hit_class, not is_explained] for is_explained, *_, hit_class in chosen
+        ]
+        self._taken_counts[builds.id] += sum(not pool.distance for pool in pools)
+        return [pool.samples.pop(0) for pool in pools]
 
 
 def _compute_sample_limit(load: float, offered_count: int, cost: int, *, is_unexplained: bool) -> float:
@@ -84,11 +104,10 @@ def _compute_sample_limit(load: float, offered_count: int, cost: int, *, is_unex
     return tuning.MIN_SAMPLES_PER_CLASS * (1 + (math.sqrt(offered_count) if load < 1 else 0))
 
 
-def _compute_load_limit(distance: int, failed_count: int) -> float:
-    """Return the load below which a daemon's hit is analyzed. That takes minutes, so the others wait."""
-    return 1 + (tuning.MAX_TRACED_LOAD - 1) * min(1, distance / tuning.NOVEL_DISTANCE) / (
-        1 + failed_count / 2
-    )
+def _compute_traced_share(distance: int, failed_count: int) -> float:
+    """Return the share of triage below which a daemon's hit is analyzed. That takes minutes."""
+    novelty = min(1, distance / tuning.NOVEL_DISTANCE) / (1 + failed_count / 2)
+    return tuning.MIN_TRACED_SHARE + novelty * (tuning.MAX_TRACED_SHARE - tuning.MIN_TRACED_SHARE)
 
 
 def _estimate_cost(sample: Sample) -> int:
