@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from forkhunt.model.coverage import BuildCoverage, Coverage
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Scenario
+from forkhunt.observers.input_traces.recording import RecordingSimulator
 from forkhunt.observers.native_coverage import NativeCoverage
 from forkhunt.runtimes.debug_info.block_lines import BlockLines
 from forkhunt.runtimes.function_hashes import load_function_hashes
@@ -125,13 +126,13 @@ class CoverageCollector:
         return self._tables[client]
 
 
-class SamplingSimulator(Simulator):
+class SamplingSimulator(RecordingSimulator):
     """Gives the results of `simulator`. `get_node_share` returns the share of nodes to probe next."""
 
     def __init__(
         self, simulator: Simulator, collector: CoverageCollector, get_node_share: Callable[[], float]
     ) -> None:
-        vars(self).update(vars(simulator))
+        super().__init__(simulator)
         self._collector, self._get_node_share = collector, get_node_share
 
     def run(self, scenario: Scenario, **options: Any) -> RunResult:

@@ -1,7 +1,9 @@
 """Records the inputs of every instance in a run. The run and its trace digest stay the same."""
 
+from collections import deque
+from collections.abc import Callable
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +14,6 @@ from forkhunt.runtimes.interface import Instance, RuntimeWrapper
 from forkhunt.runtimes.pointers import call_function, copy_memory, load_int64, store_int64
 from forkhunt.runtimes.wasm.callbacks import get_callback_address
 from forkhunt.simulator.result import RunResult
-from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator
 
 # The columns of `InputTrace.steps`.
@@ -21,6 +22,8 @@ _ROW_SIZE: Final = 40
 # Recording stops at either limit, so the traces of a longer run are prefixes.
 _STEP_CAPACITY: Final = 1 << 23
 _DATA_CAPACITY: Final = 1 << 29
+# A run's checks can diverge too, before its hits are tested.
+_KEPT_RUN_COUNT: Final = 2
 # The byte offsets of the fields of the log, and of a recorded instance's context.
 _STEP_COUNT, _DATA_SIZE, _STEPS_ADDRESS, _DATA_ADDRESS = range(0, 32, 8)
 _CONTEXT, _STEP_ADDRESS, _INBOX_ADDRESS, _LOG_ADDRESS, _INSTANCE_INDEX = range(0, 40, 8)
@@ -93,7 +96,11 @@ class TraceRecorder:
         self._data = np.empty(_DATA_CAPACITY, np.uint8)
 
     def record_run(
-        self, simulator: Simulator, scenario: Scenario, *, work_limit: int = NEVER
+        self,
+        simulator: Simulator,
+        scenario: Scenario,
+        needs_traces: Callable[[RunResult], bool] = lambda _: True,
+        **options: Any,
     ) -> tuple[RunResult, list[InputTrace]]:
         """Run `scenario`, and also return a trace for each instance, in the order of their starts."""
         log = np.array([0, 0, self._steps.ctypes.data, self._data.ctypes.data], np.int64)
@@ -107,7 +114,9 @@ class TraceRecorder:
             name: RuntimeWrapper(runtime, partial(start_instance, name))
             for name, runtime in simulator.runtimes.items()
         }
-        result = simulator.copy_with_runtimes(runtimes).run(scenario, work_limit=work_limit)
+        result = simulator.copy_with_runtimes(runtimes).run(scenario, **options)
+        if not needs_traces(result):
+            return result, []
         steps, data = self._steps[: log[0]], self._data[: log[1]].copy()
         steps = steps[np.argsort(steps[:, INSTANCE].astype(np.int32), kind="stable")]
         bounds = np.searchsorted(steps[:, INSTANCE], range(len(starts) + 1))
@@ -122,3 +131,41 @@ class TraceRecorder:
             if node is not None:
                 traces.append(InputTrace(node, client, seed, index >= first_restart, instance_steps, data))
         return result, traces
+
+
+class RecordingSimulator(Simulator):
+    """Gives the results of `simulator`, and spares the duplicate test the repeat of a run that diverged.
+
+    Recording slows every run a little, so it starts at the first request for traces. It serves one task, so
+    that the task's work depends on no earlier one.
+    """
+
+    def __init__(self, simulator: Simulator) -> None:
+        vars(self).update(vars(simulator))
+        self._recorder: TraceRecorder | None = None
+        self._recordings = deque[tuple[Scenario, list[InputTrace]]](maxlen=_KEPT_RUN_COUNT)
+
+    def find_traces(self, scenario: Scenario) -> list[InputTrace] | None:
+        """Return the traces of a recent run of `scenario`, if it was recorded."""
+        # A wrapper would hide the description and the step cache of a native build.
+        if self._recorder is None and all(runtime.interventions for runtime in self.origin.runtimes.values()):
+            self._recorder = TraceRecorder()
+        matches = (traces for recorded, traces in self._recordings if recorded == scenario)
+        return next(matches, None) if self._is_plain() else None
+
+    def _is_plain(self) -> bool:
+        """A copy can have recorded inputs, or builds with switches."""
+        return self.protocol is self.origin.protocol and self.runtimes == self.origin.runtimes
+
+    def run(self, scenario: Scenario, **options: Any) -> RunResult:
+        # A wrapper hides a build's sanitized variant, and a shadow would get a trace of its own.
+        if self._recorder is None or options.get("shadows") or scenario.sanitized or not self._is_plain():
+            return super().run(scenario, **options)
+        result, traces = self._recorder.record_run(self.origin, scenario, _has_complete_hit, **options)
+        if traces:
+            self._recordings.append((scenario, traces))
+        return result
+
+
+def _has_complete_hit(result: RunResult) -> bool:
+    return bool(result.divergences) and result.ending != "stopped"
