@@ -1,5 +1,7 @@
 """Traced lines tell apart the bugs of a daemon that have one symptom, and locate them."""
 
+from collections import Counter
+
 import pytest
 from msgspec import structs
 from program_builds import PROGRAMS
@@ -17,13 +19,17 @@ from forkhunt.fuzzer.unit import SearchUnit
 from forkhunt.model.finding import Cause
 from forkhunt.model.grouping import can_share_id, compare_causes
 from forkhunt.model.scenario import Crash, Match, Pause, Suspend
+from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.work import ExploreRequest
 from forkhunt.observers.code_traces import TracingSimulator
 from forkhunt.simulator.result import ClientFailure, Hit
+from forkhunt.triage import tuning
 from forkhunt.triage.causes.named_locations import list_named_locations
 from forkhunt.triage.causes.spectra import CLOSE_DISTANCE
 from forkhunt.triage.detection.sink import collect_reports
 from forkhunt.triage.duplicates import DuplicateFinder
+from forkhunt.triage.minimize.goals import DivergenceGoal
+from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.replay.reproduction import attach_inputs, create_reproduction
 from forkhunt.triage.unit_result import observe_task
 
@@ -140,3 +146,26 @@ def test_check_tests_a_stall_despite_a_hit_of_its_base(simulator, is_check):
         event_count = simulator.executed_event_count
         builder.add_run(scenario, stalled, is_unique=True)
     assert (simulator.executed_event_count > event_count) == is_check
+
+
+def test_minimizer_bounds_the_runs_of_each_smaller_cluster(simulator):
+    scenario = create_scenario(simulator.protocol, ("a", "b") * 3, heights=5, rules=(create_clock_jump(0),))
+    node_counts = Counter()
+
+    class RejectingGoal(DivergenceGoal):
+        def adopt_scenario(self, variant):
+            node_counts[len(variant.clients)] += 1
+            return False
+
+    result = simulator.run(scenario)
+    (goal := RejectingGoal(simulator, Hit(scenario, result, result.divergences[0]))).seed_count = 8
+    Minimizer(goal).minimize()
+    assert max(node_counts[count] for count in range(2, 6)) == tuning.MAX_DAEMON_CLUSTER_FAILURES
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_variant_ends_early_only_if_it_has_not_diverged(simulator, has_bug):
+    goal = DivergenceGoal(simulator, hit := create_hit(simulator, create_clock_jump(0)))
+    variant = structs.replace(hit.scenario, heights=100, rules=hit.scenario.rules * has_bug)
+    complete, result = simulator.run(variant), goal._run_scenario(variant)
+    assert (result.trace_digest == complete.trace_digest) == has_bug == (result.ending != "stopped")

@@ -171,7 +171,7 @@ def test_every_task_of_the_engine_publishes_each_of_its_runs(diverging, load_pat
         "audit": [work.AuditSample(encoded, "another digest", b"")],
     }
     methods = {name for name, value in vars(work.Engine).items() if callable(value) and name[0] != "_"}
-    assert methods == {*arguments, "take_observations", "prepare_builds"}
+    assert methods == {*arguments, "take_observations", "prepare_builds", "set_base"}
 
     listeners, close_run = [], Run.close
     monkeypatch.setattr(

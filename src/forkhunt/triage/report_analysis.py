@@ -4,11 +4,12 @@ from collections.abc import Sequence
 
 from msgspec import structs
 
-from forkhunt.model.finding import Cause, Report
+from forkhunt.model.finding import Cause, Report, ReportForm
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.traces import locate_report, trace_report
 from forkhunt.triage.detection import reports
 from forkhunt.triage.detection.failure_checks import is_failure_blocking
@@ -42,6 +43,10 @@ def analyze_report(
             other_scenarios=(),
         )
         minimized = MinimizedReport(explained, [])
+    elif known_causes and (cause := _find_known_cause(minimizer.original, report, known_forms, known_causes)):
+        # These builds have a finding, so no waiver needs a form. Builds on which it recurs minimize it.
+        explained = structs.replace(report, minimized_scenario=report.scenario, other_scenarios=())
+        minimized = MinimizedReport(structs.replace(explained, cause=cause), [])
     else:
         minimized = minimizer.minimize()
         if tracer:
@@ -60,6 +65,23 @@ def analyze_report(
         _add_occurrences(simulator, sink, report, scenario)
     report_filter.ignore_reductions(report.identity, frames)
     return result
+
+
+def _find_known_cause(
+    occurrence: Occurrence, report: Report, known_forms: Sequence[ReportForm], known_causes: Sequence[Cause]
+) -> Cause | None:
+    """Return the cause of `report` if the exact interventions of a finding or another report remove it."""
+    # An assertion has the same switch for every bug that it detects.
+    if report.kind in ("client_failure", "nondeterminism"):
+        return None
+    findings = (ReportForm(item.trigger, item, is_exact=True) for item in known_causes if item.fault_count)
+    forms = [
+        form
+        for form in (*findings, *known_forms)
+        if form.evidence and form.evidence.client in report.named_clients and not form.failure_frames
+    ]
+    form = occurrence.find_explanation(forms, known_forms) if forms else None
+    return occurrence.describe_cause(form.cause) if form and form.cause else None
 
 
 def _add_occurrences(simulator: Simulator, sink: ObservationSink, report: Report, scenario: Scenario) -> None:

@@ -14,7 +14,7 @@ from forkhunt.observers.input_traces.replay import FAILED
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.code_paths import create_path_recorder
-from forkhunt.triage.attribution.reports import find_client_difference
+from forkhunt.triage.attribution.reports import find_client_difference, observe_cause
 from forkhunt.triage.causes.differences import Difference
 from forkhunt.triage.causes.inspector import Inspector, get_inspectors
 from forkhunt.triage.causes.interventions import is_repaired
@@ -74,6 +74,16 @@ class Occurrence:
             for part in Matcher(inspector, known_causes).split_difference(first)
             if part.difference is not first
         )
+
+    def describe_cause(self, known: Cause) -> Cause:
+        """Return the cause of this occurrence, which the evidence of `known` explains."""
+        assert known.evidence is not None
+        client = known.evidence.client
+        cause = observe_cause(self._simulator, self.scenario, self.result, self._report, client)
+        cause = structs.replace(
+            cause, signature=known.signature, evidence=known.evidence, locations=known.locations
+        )
+        return cause if self._report.culprits else cause.lower_confidence()
 
     def reaches_code(self, form: ReportForm) -> bool:
         """Return False if a node fails without a function that the failure of `form` needs."""

@@ -27,7 +27,7 @@ def _find_first_violation(result: RunResult, client: str) -> Violation | None:
     return next((violation for violation in result.violations if violation.client == client), None)
 
 
-def _observe_cause(
+def observe_cause(
     simulator: Simulator, scenario: Scenario, result: RunResult, report: Report, client: str
 ) -> Cause:
     """Return what `result` shows of `client` from outside its build."""
@@ -68,7 +68,7 @@ def diagnose_report(simulator: Simulator, report: Report, known_causes: Sequence
     # Without a culprit, the build that behaves differently still tells the causes of a symptom apart.
     clients = sorted(report.named_clients, key=lambda name: name not in report.symptom.subjects)
     for client in clients if report.kind != "nondeterminism" else ():
-        cause = _observe_cause(simulator, scenario, result, report, client)
+        cause = observe_cause(simulator, scenario, result, report, client)
         if difference := find_client_difference(simulator, scenario, result, report, client):
             inspector = get_inspectors(simulator)[client]
             part = Matcher(inspector, known_causes).split_difference(difference)[0]

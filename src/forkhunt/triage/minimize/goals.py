@@ -1,5 +1,6 @@
 """What a minimizer must preserve."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 
@@ -91,6 +92,10 @@ class DivergenceGoal(Goal):
         # The last, and so the smallest, divergence of each other kind that a rejected scenario had.
         self.other_hits: dict[tuple[bool, tuple[str, ...]], Hit] = {}
 
+    def get_hit(self) -> Hit:
+        """Return the smallest hit so far."""
+        return Hit(self.scenario, self.result, self.divergence)
+
     def _keep_other_hits(self, scenario: Scenario, result: RunResult, *, has_other_fault: bool) -> None:
         expected = self._symptom
         for divergence in result.divergences:
@@ -119,6 +124,15 @@ class DivergenceGoal(Goal):
             find_symptom(simulator.protocol, isolated.result, self.height, item) for item in self._symptoms
         )
 
+    def _run_scenario(self, scenario: Scenario) -> RunResult:
+        """A daemon's variant that lags runs until its timeout, so one without a divergence ends early."""
+        if self.simulator.protocol.has_connections:
+            limit = math.ceil(tuning.DAEMON_EVENT_FACTOR * self.result.event_count)
+            result = self.simulator.run(scenario, observers=[observe_leaders], stop_event_count=limit)
+            if result.ending != "stopped" or not result.divergences:
+                return result
+        return self.simulator.run(scenario, observers=[observe_leaders])
+
     def adopt_scenario(self, scenario: Scenario) -> bool:
         simulator = self.simulator
         if self._needs_deviation and not self.is_large:
@@ -130,7 +144,7 @@ class DivergenceGoal(Goal):
             heights = [self.height - distance for distance in tuning.CHECKPOINT_DISTANCES]
             result = simulator.resume(scenario, heights, observers=[observe_leaders])
         else:
-            result = simulator.run(scenario, observers=[observe_leaders])
+            result = self._run_scenario(scenario)
         expected = self.divergence._replace(height=self.height)
         divergence = find_similar_divergence(simulator.protocol, result, expected)
         isolated = self._isolate_hit(Hit(scenario, result, divergence)) if divergence else None
