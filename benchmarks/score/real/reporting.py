@@ -12,7 +12,7 @@ def format_real_trial(trial: RealTrial) -> str:
     """Return one line: how the bug was saved, or what the campaign saved instead."""
     if form := trial.get_saved_form():
         outcome = f"saved as {form.item_kind} {form.item_id} at {form.cpu_seconds:.0f} core-s"
-        outcome += ", function not named" * (not form.is_located)
+        outcome += ", function not named" * (not trial.is_located())
     else:
         counts = Counter({form.item_id: form.attribution for form in trial.forms}.values())
         items = ", ".join(f"{count} {attribution}" for attribution, count in sorted(counts.items()))
@@ -31,11 +31,10 @@ def format_real_table(trials: Sequence[RealTrial]) -> str:
     lines = ["| Kind | Seed | Bugs | Saved | Function named | Missed |", "|---|---|---|---|---|---|"]
     for kind in get_args(Kind):
         for seed in sorted({trial.seed for trial in trials}):
-            forms = {
-                item.name: item.get_saved_form() for item in trials if (item.kind, item.seed) == (kind, seed)
-            }
+            selected = [item for item in trials if (item.kind, item.seed) == (kind, seed)]
+            forms = {item.name: item.get_saved_form() for item in selected}
             saved = [form for form in forms.values() if form]
             missed = ", ".join(name for name, form in forms.items() if form is None)
-            located_count = sum(form.is_located for form in saved)
+            located_count = sum(item.is_located() for item in selected)
             lines.append(f"| {kind} | {seed} | {len(forms)} | {len(saved)} | {located_count} | {missed} |")
     return "\n".join(lines)

@@ -83,6 +83,13 @@ class RealTrial(Struct):
         """Return the first form that shows the bug."""
         return next((form for form in self.forms if form.attribution == "saved"), None)
 
+    def is_located(self) -> bool:
+        """Test whether the saved item names a fixed function. A poll can get its locations late."""
+        saved = self.get_saved_form()
+        return saved is not None and any(
+            form.is_located for form in self.forms if form.item_id == saved.item_id
+        )
+
 
 def measure_cpu_seconds(process: psutil.Process) -> float:
     """Return the CPU time of `process` and its descendants, running or not."""
