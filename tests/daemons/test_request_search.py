@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from forkhunt.engine.local import LocalEngine
 from forkhunt.files.loading import load_campaign
 from forkhunt.fuzzer.daemon_generator import DaemonGenerator
 from forkhunt.fuzzer.generator import Generator
@@ -12,10 +13,12 @@ from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.fuzzer.request_generator import draw_value
 from forkhunt.fuzzer.restart_cycles import add_restart_cycles
 from forkhunt.model.request_validation import validate_request
-from forkhunt.model.requests import Variable, get_request
-from forkhunt.model.scenario import Crash, Match
+from forkhunt.model.requests import Request, Variable, get_request
+from forkhunt.model.scenario import Crash, Match, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scenario_factory import create_scenario
+from forkhunt.triage.detection.self_disagreement import list_faultless_requests
+from forkhunt.triage.detection.sink import collect_reports
 
 
 def create_generator(store, simulator):
@@ -88,3 +91,30 @@ def test_restart_cycles_crash_each_process_after_its_own_requests(store):
     assert len(crashes) == max(last_events) == 8
     assert all(last_events[index].is_request for index, crash in enumerate(crashes) if not crash.grace_ms)
     assert (result.ending, result.violations) == ("finished", ())
+
+
+def create_cycles(store):
+    """Only the write of the third process is lost."""
+    store.write_campaign("-no-sync")
+    rules = []
+    for count, name in enumerate(("delete", "clear", "create")):
+        at = Match(senders=(0,), restarts=count, type="finalize")
+        crash = Crash(at=Match(senders=(0,), restarts=count, event=f"reply.{name}"), nodes=(0,), down_ms=1)
+        rules += Submit(at=at, transaction=Request(name)), crash
+    result = store.run(*rules, heights=20)
+    assert len(result.fired_rules) == 6
+    return store.scenario, result
+
+
+def test_minimizer_removes_the_cycles_before_the_faulty_one(store):
+    scenario, result = create_cycles(store)
+    simulator = store.load_simulator()
+    [observed] = collect_reports(simulator, scenario, result)
+    report = LocalEngine(simulator).minimize_report(observed.report)
+    rules = decode_scenario(report.minimized_scenario, simulator.protocol).rules
+    assert [type(rule) for rule in rules] == [Submit, Crash]
+
+
+def test_requests_of_later_cycles_are_sent_without_the_crashes(store):
+    result = store.run(*list_faultless_requests(*create_cycles(store)), heights=20)
+    assert {"reply.delete", "reply.clear", "reply.create"} <= {event.name for event in result.events}

@@ -7,9 +7,10 @@ from msgspec import structs
 
 from forkhunt.files.build_settings import read_settings
 from forkhunt.model.finding import KnownReport
+from forkhunt.model.node_rules import SUSPEND_EVENT
 from forkhunt.model.requests import DaemonRequest, get_request
-from forkhunt.model.scenario import Submit
-from forkhunt.simulator.result import Hit, SelfDisagreement
+from forkhunt.model.scenario import Match, Scenario, Submit
+from forkhunt.simulator.result import Hit, RunResult, SelfDisagreement
 from forkhunt.simulator.simulator import Simulator, suppress_step_errors
 from forkhunt.triage.causes.spectra import CLOSE_DISTANCE, collect_spectrum, measure_distance
 from forkhunt.triage.detection.variants import ReportFilter
@@ -22,6 +23,19 @@ _SUSPECT_TRIAL_COUNT: Final = 12
 _MIN_HEIGHTS: Final = 12
 
 
+def list_faultless_requests(scenario: Scenario, result: RunResult) -> tuple[Submit, ...]:
+    """Return the `submit` rules. One that waits for a fault starts at the height that it had in `result`."""
+    rules = []
+    for index, rule in enumerate(scenario.rules):
+        if isinstance(rule, Submit):
+            time_ms, at = result.rule_start_times.get(index), rule.at
+            if time_ms is not None and (at.restarts or at.event == SUSPEND_EVENT):
+                heights = (event.height - 1 for event in result.events if event.time_ms <= time_ms)
+                at = Match(min(max((1, *heights)), scenario.heights), type="finalize")
+            rules.append(structs.replace(rule, at=at))
+    return tuple(rules)
+
+
 def find_self_disagreement(
     simulator: Simulator, hit: Hit, *, is_suspected: bool = False
 ) -> SelfDisagreement | None:
@@ -32,7 +46,7 @@ def find_self_disagreement(
     """
     if not simulator.protocol.has_connections or hit.result.violations:
         return None
-    workload = tuple(rule for rule in hit.scenario.rules if isinstance(rule, Submit))
+    workload = list_faultless_requests(hit.scenario, hit.result)
     heights = max(hit.scenario.heights, _MIN_HEIGHTS)
     faultless = structs.replace(hit.scenario, rules=workload, byzantine=(), twins=(), heights=heights)
     sides = sorted(hit.divergence.sides, key=lambda side: len(side.nodes))
