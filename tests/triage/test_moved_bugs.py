@@ -247,6 +247,16 @@ def test_partial_fix_that_covers_the_stored_scenario_is_no_fix(
     ).is_fixed
 
 
+def test_partial_fix_for_a_number_that_is_written_as_a_power_is_no_fix(load_builds, tmp_path):
+    path, condition = CLIENTS_DIRECTORY / "bugs/expiry-signed/bug.patch", "(int64_t)transaction.expiry <"
+    text = path.read_text().replace(condition, f"transaction.expiry != 1ULL << 63 && {condition}")
+    (partial := tmp_path / "partial.patch").write_text(text)
+    rules = (Submit(transaction=Transaction(expiry="2^63")),)
+    scenario = structs.replace(RARE_ID, heights=1, clients=("rust", "c"), stakes=(10, 10), rules=rules)
+    result = verify_scenario(load_builds(path), load_builds(partial), scenario)
+    assert not result.is_fixed and result.fix.variant_count < 60
+
+
 def test_partial_fix_for_round_0_of_a_minimal_schedule_is_no_fix(load_builds, tmp_path):
     path = CLIENTS_DIRECTORY / "bugs/finalize-on-prevote-quorum/bug.patch"
     text = path.read_text().replace("== node->round) {", "== node->round && node->round > 0) {")

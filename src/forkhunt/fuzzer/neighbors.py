@@ -15,6 +15,7 @@ from forkhunt.fuzzer.generator import Generator
 from forkhunt.fuzzer.header import generate_seed
 from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model.dictionary import draw_constant
+from forkhunt.model.protocol import Protocol
 from forkhunt.model.scenario import (
     EPOCH_MS,
     MAX_HEIGHTS,
@@ -84,8 +85,8 @@ def _shift_trigger(rule: Rule, field: str, offset: int) -> Rule:
     )
 
 
-def _find_numbers(document: Any) -> Iterator[tuple[Any, Any]]:
-    """Yield the container and the key of each integer in a JSON `document`."""
+def _find_numbers(protocol: Protocol, document: Any) -> Iterator[tuple[Any, Any, int]]:
+    """Yield the container, key and value of each number in a JSON `document`, also of one such as "2^63"."""
     items = (
         document.items()
         if isinstance(document, dict)
@@ -94,7 +95,8 @@ def _find_numbers(document: Any) -> Iterator[tuple[Any, Any]]:
         else ()
     )
     for key, value in items:
-        yield from [(document, key)] if type(value) is int else _find_numbers(value)
+        number = protocol.parse_number(value) if isinstance(value, str) else value
+        yield from [(document, key, number)] if type(number) is int else _find_numbers(protocol, value)
 
 
 def shift_timing(random: Random, scenario: Scenario) -> Scenario:
@@ -153,12 +155,12 @@ class NeighborGenerator:
         submits = [(index, rule) for index, rule in enumerate(scenario.rules) if isinstance(rule, Submit)]
         index, rule = random.choice(submits)
         document = msgspec.json.decode(msgspec.json.encode(rule.transaction))
-        if not (numbers := list(_find_numbers(document))):
+        if not (numbers := list(_find_numbers(self._simulator.protocol, document))):
             return scenario
-        container, key = random.choice(numbers)
-        low, high = sorted((container[key] // 2, 2 * container[key] + 1))
+        container, key, number = random.choice(numbers)
+        low, high = sorted((number // 2, 2 * number + 1))
         constant = draw_constant(random, low, high) if random.getrandbits(1) else None
-        container[key] = random.randint(low, high) if constant is None else constant
+        container[key] = type(container[key])(random.randint(low, high) if constant is None else constant)
         try:
             transaction = msgspec.convert(document, type(rule.transaction))
         except msgspec.ValidationError:

@@ -343,6 +343,10 @@ class Shrinking:
         """Add `height_offset` to the heights that payloads name, and drop what falls below height 1."""
         return scenario
 
+    def parse_number(self, text: str) -> int | None:
+        """Return the integer that the string `text` of a transaction stands for, if it is one."""
+        return None
+
     def shift_rounds(self, scenario: Scenario, round_offset: int) -> Scenario:
         """Add the positive `round_offset` to the rounds of the proposers that `scenario` chooses."""
         return scenario

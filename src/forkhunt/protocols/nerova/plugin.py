@@ -6,6 +6,7 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import HeaderLayout, StalledState
 from forkhunt.model.scenario import Nodes, Scenario, add_rules
 from forkhunt.model.violation import StepLog, Violation
@@ -24,6 +25,7 @@ from forkhunt.protocols.nerova.generate.histories import generate_history
 from forkhunt.protocols.nerova.generate.mutation import mutate_payloads, renumber_payloads
 from forkhunt.protocols.nerova.generate.transactions import generate_transactions
 from forkhunt.protocols.nerova.inputs import genesis
+from forkhunt.protocols.nerova.inputs.quantities import evaluate_quantity
 from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 from forkhunt.protocols.nerova.ledger import transactions
 from forkhunt.protocols.nerova.ledger.prediction import predict_run
@@ -134,6 +136,12 @@ class Nerova(BftProtocol, NerovaScripting):
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
         yield from simplify_payloads(scenario)
         yield from super().simplify_payloads(scenario)
+
+    def parse_number(self, text: str) -> int | None:
+        try:
+            return evaluate_quantity(text, "quantity")
+        except InputError:
+            return None
 
     def shift_payloads(self, scenario: Scenario, height_offset: int) -> Scenario:
         if scenario.genesis is None:
