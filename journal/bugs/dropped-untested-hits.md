@@ -49,4 +49,4 @@ Only a unit writes it, and other tasks keep all such hits until then. Otherwise 
 ## Cost
 
 Computed, not measured: each set of builds that reaches the limit adds about one core-hour to every later release, and about 10 MB of scenario ids to a coordinator.
-The figures of [costs-against-age.md](../decisions/costs-against-age.md) precede this change.
+[Real workers](../decisions/where-the-time-goes.md#real-workers) then took four core-hours, and the ids now take 0.8 MB. The figures of [costs-against-age.md](../decisions/costs-against-age.md) precede this change.

@@ -100,3 +100,59 @@ The scale study named four things that only real machines can show. The runs abo
 | What do checks cost when workers compile real builds, and 80% of them are pre-empted? | Processes on one machine share a cache of compiled code, and its cores. | 40 workers of 8 cores, so that a fifth of them is still several |
 | How large is the first wave of analyses, and how fast does a corpus spread? | The slow start's window is 64 executors, and grows fourfold in a round. | The same 320 executors |
 | Does one agent keep up with 64 executors? | No machine with 64 cores is available. | The agents' CPU time in that run, extrapolated |
+
+Both runs were at 296b4f11, once each, on AMD EPYC virtual machines whose traffic passes through tunnels. Together they took 63 core-hours.
+
+### Zones and fsync
+
+The servers were real, each on a machine of its own, with one storage node and one coordinator in each of three zones. The 1,000 workers of 64 executors were simulated, in hour 72
+of a campaign with a frequent bug. Another machine sent 200 gate queries a second, for 15 s to each coordinator.
+
+| Round trip between zones; fsync | Search | Mean pass | Scheduler's cores | Gate p50, p99 on the scheduler | On a standby |
+|---|---|---|---|---|---|
+| 2 ms; under 1 ms | 100.0% | 27 ms | 0.64 | 21, 104 ms | 20, 66 ms |
+| 10 ms; under 1 ms | 100.0% | 64 ms | 0.55 | 44, 74 ms | 69, 558 ms |
+| 10 ms; 5 ms | 100.0% | 63 ms | 0.55 | 46, 75 ms | 1,798, 2,826 ms |
+
+A slower pass only serves more polls at once, so the fleet stays busy. The standby's last two figures have another cause.
+
+### The slow coordinator
+
+That standby looked like the unexplained ones of [fleet.md](fleet.md): seconds of latency at half a core, while the other two were fast. Its host was taking its cores away.
+
+| Machine | Steal time, in cores | Gate p50 | p99 |
+|---|---|---|---|
+| The slow standby, five samples of 4.5 s | 1.7 to 2.1 | 178 to 853 ms | 466 to 1,903 ms |
+| The other standby, which sent more bytes | 0.13 | 44 ms | 81 ms |
+| A new machine in the slow one's place, with the same state | 0.0 to 0.2 | 30 to 34 ms | 55 to 66 ms |
+| That machine half a minute later, with one query at a time | 1.0 to 1.9 | 48 ms | 198 ms |
+
+A coordinator is one thread, and a query takes several turns of its event loop, each of which then waits for the host. The earlier guess, a saturated link, does not fit the second row.
+The runs with 100 and 493 workers did not record steal time, so that they had the same cause is an inference from the symptom. A client that fails over had a p99 of 171 ms meanwhile.
+
+### Real workers
+
+Forty workers of eight cores ran in the three zones of the last row. The first campaign had `frequent.patch` and `rare.patch`, and a duration of 75 s.
+
+| Question | Result |
+|---|---|
+| The first wave | 6 analyses started in the first 10 s, 268 in the next 30, and 397 in all, with a median of 7 s. The fleet was 90% busy from second 30, and 97 to 99% until the close. Two bugs gave 27 findings, 13 of them unmerged. |
+| The corpus | A new entry was in every search at most 25 s after its first use, and 49 s after it was found. One unit is left out of that. |
+| The tail | That unit ran for 97 s, nearly all in `small_deep`, where the median of 3,833 was 3.6 s. It kept the campaign from settling while the fleet was idle. Not fixed. |
+| The agent | 0.016 cores and 93 MiB for 8 executors, so about 0.13 cores for 64 (extrapolated). A machine held up to 8.8 GB with checks, or 1.1 GB for each executor. |
+| The next release | It was 99% busy from second 10. A rerun took 0.15 core-seconds, where the study had 0.035: each hit also runs with shadows, and in the roles of the rebuilt client. |
+
+So 100,000 hits cost each later release 4 core-hours, and not one. The blocked campaign itself took 5, so only a long campaign's successor spends a small share on reruns.
+
+Beside the next release, 32 checks each replaced one client with a build that no worker had compiled. Four had a bug. Halfway through the second 16, the scheduler and 32 of the
+workers were killed. They returned together after 40 s, with empty caches of builds and compiled code.
+
+| | Before | With the pre-emption |
+|---|---|---|
+| Verdicts | 14 `passed`, 2 `failed`, all right | The same |
+| Seconds to the verdict, budget 60 s | 15 to 37 | 25 to 62 |
+| Budget 300 s | 20 to 49 | 43 to 79 |
+| Compilation and audits of a passed check, in core-seconds: C; Go | 1 to 7; 18 to 54 | 2 to 28; 19 to 133 |
+| Gate p99 for a client that fails over; refused | 59 ms; 0 of 1,355 | 56 ms; 0 of 1,246 |
+
+The survivors were at least 90% busy in every 3 s, and all executors were 94 to 98% busy from 6 s after the return. At 133 core-seconds, 500 builds a day would take 0.8 cores (extrapolated).
