@@ -2,7 +2,7 @@
 
 import heapq
 from collections import ChainMap
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from itertools import groupby, islice
 from typing import Final
 
@@ -33,14 +33,19 @@ _UNTESTED_HITS_CONDITION: Final = (
 )
 
 
-async def read_verdict(log: ReplicatedLog, state: CoordinatorState, campaign_id: str) -> Verdict:
-    """Return the verdict from a majority read that began after this call."""
+async def read_verdict(
+    log: ReplicatedLog,
+    state: CoordinatorState,
+    campaign_id: str,
+    evaluate: Callable[[CoordinatorState, CampaignState], Verdict] | None = None,
+) -> Verdict:
+    """Return the verdict from a majority read that began after this call. `evaluate` can share it."""
     while True:
         known = state.campaigns.get(state.resolve_campaign_id(campaign_id))
         known_close = known and (known.close_reason, known.resume_count)
         await log.synchronize()
         campaign = state.get_campaign(campaign_id)
-        verdict = evaluate_gate(state, campaign)
+        verdict = (evaluate or evaluate_gate)(state, campaign)
         # A read is not atomic: it can see the close, yet miss a unit issued just before the close.
         if verdict.verdict != "clean" or known_close == (campaign.close_reason, campaign.resume_count):
             return verdict

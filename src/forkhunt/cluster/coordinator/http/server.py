@@ -17,6 +17,7 @@ from forkhunt.cluster.config import CHECK_READERS, CHECKERS, READERS, WORKERS, C
 from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.gate import evidence, gate
 from forkhunt.cluster.coordinator.gate.later_campaigns import count_evidence, find_later_campaigns
+from forkhunt.cluster.coordinator.gate.shared_verdicts import SharedVerdicts
 from forkhunt.cluster.coordinator.http import access, decisions, pruning, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.checks import CheckServer
@@ -149,6 +150,7 @@ class Coordinator:
             len(coordinators),
         )
         self._decision_lock = asyncio.Lock()
+        self._verdicts = SharedVerdicts()
 
     def get_routes(self) -> list[Route]:
         """Return the API."""
@@ -218,7 +220,8 @@ class Coordinator:
         return health
 
     async def _get_verdict(self, call: Call) -> api.Verdict:
-        verdict = await gate.read_verdict(self.log, self.state, call.request.match_info["campaign"])
+        campaign_id = call.request.match_info["campaign"]
+        verdict = await gate.read_verdict(self.log, self.state, campaign_id, self._verdicts.evaluate_gate)
         return access.restrict_verdict(self.state, verdict, call.identity.client)
 
     async def _list_campaigns(self, call: Call) -> api.CampaignList:
