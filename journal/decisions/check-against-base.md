@@ -10,11 +10,12 @@ A check learned each cause of its base anew, counted similar hits under it, anal
 The trial then searched around a cause on the base, and any hit with that function and symptom made it the base's.
 
 The base had `benchmarks/patches/frequent.patch`, which rounds transfers in the C client down to an even amount. The change also subtracted 2 from amounts that are 2 modulo 16,
-in the same line. Each row ran once, with a budget of 20 s on three cores of a busy machine, from the command's start to its exit.
+in the same line. The runs had a budget of 20 s on three cores of a busy machine, from the command's start to its exit.
 
 | Change | Before | After |
 |---|---|---|
 | That second bug, `--fail-fast` | `passed`, after 76 s | `failed`, after 24 s |
+| None in behavior, with a build that no worker had compiled | `passed`, after 110 s ([then](checks.md#results)) | `passed`, after 43, 61 and 55 s in three runs |
 
 ## Design
 
@@ -34,6 +35,8 @@ A minimization may never make a hit more like the base's. Without that rule, the
 | `incomplete` once a hit is left unexamined | No correct change could pass against a base with a frequent bug. |
 | One replay on the base decides | A change that shifts timing would fail for a race of its base. Hence the 16 timings: two builds with one rate, whichever, pass that test with a probability below 0.0003. |
 | Give the check the base's known causes | Their evidence is void for a rebuilt client, which is the one that matters. |
+
+A change that only shifted the Go client's timers ran against three bases with five seeded races in all. Of the 46 hits that were not shared and got an analysis, none was taken for a regression.
 
 What is left needs all of these: the new bug has the function and symptom of a bug of the base, and even its minimized form shows in under half of all timings.
 One scenario cannot tell that from a harmless shift in timing, which must pass. Only the rates of two long searches could, at many times a check's budget.

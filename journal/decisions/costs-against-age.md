@@ -59,3 +59,61 @@ While the 1,000 agents connected, the same four cores were saturated by handshak
 
 One cause does not depend on the load. In hour 1, the garbage collector paused the coordinators for up to 208 ms of CPU time while workers connected, and for 60 to 142 ms about every 25 s afterward, and
 freed almost nothing. That is about 0.4% of the time, so it can reach the p99 together with other delays. It is the first thing to try if quiet cores also miss the target.
+
+## With all hits kept
+
+Since [hits are kept up to 100,000 for each set](../bugs/dropped-untested-hits.md), a year has 2.7 million. These runs are at 446b05b5, on a machine with a load average above 100.
+
+Writing the year no longer ended in 13 minutes. No cost of the coordinator had grown: the generator polled as one worker of 64 executors, which gets one task and one unit for each 32 hits,
+and each candidate reran all earlier hits. With the ranges of a large fleet, it takes 262 CPU seconds and keeps the whole log, of 1.2 million records and 1.5 GB. The ids of the hits
+were strings of about 100 bytes, and are now 8 bytes each.
+
+`fleet_costs.py --ages 72 32 8 1 1 8 32 72` gave these means of two runs. One run's times differ from the other's by up to 1.6 times, all in the same direction, so that is the machine.
+
+| Hour | Result, ms | Pass, ms | Verdict, ms | Encoding a checkpoint, ms | State, MiB | The next release's checks, core-hours |
+|---|---|---|---|---|---|---|
+| 1 | 0.80 | 1.46 | 0.61 | 10 | 24 | 4.5 |
+| 8 | 0.71 | 1.24 | 0.52 | 14 | 27 | 4.5 |
+| 32 | 0.83 | 1.45 | 0.63 | 18 | 31 | 4.5 |
+| 72 | 0.64 | 1.10 | 0.50 | 14 | 32 | 4.5 |
+
+```mermaid
+xychart-beta
+    title "From the top: a pass, a result and a verdict"
+    x-axis "Hour of the campaign" ["1", "8", "32", "72"]
+    y-axis "CPU ms" 0 --> 3
+    line [1.46, 1.24, 1.45, 1.1]
+    line [0.8, 0.71, 0.83, 0.64]
+    line [0.61, 0.52, 0.63, 0.5]
+```
+
+`fleet_costs.py --histories 0 9 18 27 --hours 72` adds earlier candidates, each with 11 findings, 100,000 hits and 6,760 checks. Each row ran once.
+
+| Candidates | Result, ms | Pass, ms | Verdict, ms | The next release's verdict, ms | Encoding, ms | State, MiB | The next release's checks, core-hours |
+|---|---|---|---|---|---|---|---|
+| 0 | 1.03 | 1.88 | 0.74 | 0.37 | 19 | 32 | 4.5 |
+| 9 | 0.92 | 1.95 | 0.84 | 1.16 | 65 | 63 | 43 |
+| 18 | 0.84 | 2.12 | 1.01 | 1.88 | 90 | 97 | 82 |
+| 27 | 0.83 | 2.08 | 1.20 | 2.76 | 162 | 130 | 121 |
+
+```mermaid
+xychart-beta
+    title "From the top at 0: a pass, a result, a verdict, the next release verdict"
+    x-axis "Earlier candidates" ["0", "9", "18", "27"]
+    y-axis "CPU ms" 0 --> 3
+    line [1.88, 1.95, 2.12, 2.08]
+    line [1.03, 0.92, 0.84, 0.83]
+    line [0.74, 0.84, 1.01, 1.2]
+    line [0.37, 1.16, 1.88, 2.76]
+```
+
+```mermaid
+xychart-beta
+    title "The state of a coordinator"
+    x-axis "Earlier candidates" ["0", "9", "18", "27"]
+    y-axis "MiB" 0 --> 2048
+    line [32, 63, 97, 130]
+```
+
+**Results and passes are flat. Verdicts, the state and the next release's checks are not:** they follow the evidence, which every later release must pass, and the 200 bytes of each check.
+That is 3.6 MiB and 4.3 core-hours for each candidate with a frequent bug. Queries that one read releases now share a verdict, so a backlog of them no longer feeds itself.
