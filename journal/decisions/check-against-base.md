@@ -38,6 +38,8 @@ A minimization may never make a hit more like the base's. Without that rule, the
 
 A change that only shifted the Go client's timers ran against three bases with five seeded races in all. Of the 46 hits that were not shared and got an analysis, none was taken for a regression.
 
+With `rare.patch` as the change, a budget of two minutes passed: none of its 478 scenarios differed from the base. Whether the search would do better with the frequent bug masked was not measured.
+
 What is left needs all of these: the new bug has the function and symptom of a bug of the base, and even its minimized form shows in under half of all timings.
 One scenario cannot tell that from a harmless shift in timing, which must pass. Only the rates of two long searches could, at many times a check's budget.
 
