@@ -344,6 +344,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Old copies of all directories gave a stale `clean`](bugs/old-copies-of-all-directories.md) |
 | 2027-01-10 | [Requests waited for minutes inside one client](bugs/lock-convoy-in-the-client.md) |
 | 2027-01-10 | [Restarted ZooKeeper nodes exited after the default crash](bugs/zookeeper-exit-after-a-crash.md) |
+| 2027-01-10 | [Slow workers got every task quarantined](bugs/slow-workers-quarantined-tasks.md) |
 | 2027-01-10 | [The fix of a bug behind a slow step was never accepted](bugs/fix-behind-a-slow-step.md) |
 | 2027-01-10 | [The fleet benchmark crashed, and hid the cost of age](bugs/fleet-benchmark-hid-the-age.md) |
 | 2027-01-10 | [The history check took an inherited fix for a stale `clean`](bugs/checker-lacked-inherited-fixes.md) |

@@ -13,12 +13,14 @@ from fleet_simulation import Simulation
 from test_commands import write_campaign
 
 from benchmarks.fleet_results import create_builds, create_reproduction, create_spec, create_statistics
+from benchmarks.memory_cluster import MemoryCluster
 from forkhunt.cli.main import run_command
 from forkhunt.cluster import tasks
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.http.estimate import TimeEstimator
 from forkhunt.cluster.coordinator.http.progress import add_progress
+from forkhunt.cluster.coordinator.scheduling import policy
 from forkhunt.cluster.worker import builds
 from forkhunt.model.errors import InputError
 from forkhunt.model.work import ExploreResult
@@ -168,3 +170,22 @@ def test_idle_worker_prepares_the_builds_before_its_first_task(cluster, worker, 
     worker.take_task(tasks.ExploreTask)
     cluster.start_worker("worker-0")
     wait_until(lambda: path.exists() and path.read_text() == "next release")
+
+
+@pytest.mark.parametrize(("returns", "is_quarantined"), [(True, False), (False, True)])
+def test_only_workers_that_stay_lost_count_against_their_task(returns, is_quarantined):
+    """An overloaded fleet misses heartbeats, but a worker that its task has ended polls under a new name."""
+    cluster = MemoryCluster()
+    campaign = cluster.state.campaigns[
+        cluster.start_campaign(create_spec(create_builds("a"), scenario_limit=1))
+    ]
+    for index in range(2 * tuning.MAX_ATTEMPTS * tuning.LOST_LEASES_PER_FAILURE):
+        cluster.poll_tasks(worker := f"machine-{index}/0", 1, 1)
+        for _ in range(2 * tuning.MISSED_POLL_LIMIT):
+            cluster.now += 1
+            cluster.poll_tasks("observer/0", 1, 0)
+        if returns:
+            poll = tasks.PollRequest(worker, 1, 0, [])
+            for event in policy.PollArrived(poll), policy.PollAbandoned(poll):
+                cluster.policy.step(event, cluster.now)
+    assert bool(campaign.quarantined_unit_count) == is_quarantined

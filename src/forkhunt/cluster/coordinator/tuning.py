@@ -49,6 +49,8 @@ FAILOVER_POLL_COUNT: Final = 5
 REMOTE_WORKERS_TIMEOUT_S: Final = 0.5
 # A lease can expire for reasons unrelated to its task, so this many expiries count as one failure.
 LOST_LEASES_PER_FAILURE: Final = 4
+# Bounds the memory for those expiries in a pre-emptible fleet.
+MAX_LOST_WORKERS: Final = 10_000
 # In a large fleet, polls are collected for up to this long and served together.
 MAX_PASS_INTERVAL_S: Final = 0.05
 PASS_INTERVAL_PER_WORKER_S: Final = 0.0001

@@ -4,7 +4,6 @@ The caller applies the log's records to the state, and performs the actions in o
 pass is `ReadStarted`, a majority read, and `ReadFinished`. It ends with `Reply` actions, or `PassFailed`.
 """
 
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -119,7 +118,11 @@ class SchedulingPolicy:
         self._pass_started_at = 0.0
         self._pass_closings: set[tuple[str, int]] = set()
         self._remote_workers_expire_at = 0.0
-        self._lost_leases: Counter[str] = Counter()
+        # By task: the workers that expired with it since its last failure, and have not returned.
+        self._lost_workers: dict[str, set[str]] = {}
+        # By expired worker, oldest first: its tasks.
+        self._lost_leases: dict[str, list[str]] = {}
+        self._failure_count = 0
         self._takeover_at: float | None = None
         # Until then, further workers may still be on their way from another coordinator.
         self._fleet_complete_at = 0.0
@@ -158,6 +161,7 @@ class SchedulingPolicy:
             self.clocks.restart_clocks(now)
             self._assigner.clear_deferred_tasks()
             self._takeover_at = None
+        self._forget_lost_leases(poll.worker)  # It was slow or cut off, and no task has ended it.
         self.fleet.register_poll(poll, now)
         self._waiters[poll.worker] = Waiter(poll, now + self.fleet.get_wait_s(poll), poll.free_count)
 
@@ -239,6 +243,13 @@ class SchedulingPolicy:
         lost = ((poll.worker, task_id) for poll in expired if self.fleet.workers for task_id in poll.held)
         return [AppendRecord(record) for item in lost if (record := self._count_lost_lease(*item))]
 
+    def _forget_lost_leases(self, worker: str) -> None:
+        for task_id in self._lost_leases.pop(worker, ()):
+            workers = self._lost_workers.get(task_id, set())
+            workers.discard(worker)
+            if not workers:
+                self._lost_workers.pop(task_id, None)
+
     def _count_lost_lease(self, worker: str, task_id: str) -> records.LogRecord | None:
         state = self._state
         candidates = planner.list_possible_owners(state, task_id)
@@ -246,11 +257,16 @@ class SchedulingPolicy:
         check = state.checks.running.get(get_check_id(task_id))
         if builds is None and not (check and task_id in check.tasks):
             return None
-        self._lost_leases[task_id] += 1
-        if self._lost_leases[task_id] % tuning.LOST_LEASES_PER_FAILURE:
+        self._lost_leases.setdefault(worker, []).append(task_id)
+        if len(self._lost_leases) > tuning.MAX_LOST_WORKERS:
+            self._forget_lost_leases(next(iter(self._lost_leases)))
+        (workers := self._lost_workers.setdefault(task_id, set())).add(worker)
+        if len(workers) < tuning.LOST_LEASES_PER_FAILURE:
             return None
+        del self._lost_workers[task_id]
+        self._failure_count += 1
         message = f"{tuning.LOST_LEASES_PER_FAILURE} workers stopped responding while they ran it"
-        attempt = compute_id("attempt", self._stream, task_id, self._lost_leases[task_id])
+        attempt = compute_id("attempt", self._stream, task_id, self._failure_count)
         failure = Failed(message, is_worker_lost=True)
         if builds is None:
             return CheckTaskFailed(get_check_id(task_id), task_id, worker, attempt, failure)
