@@ -23,16 +23,16 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| Where the time goes, at full size | [The table](decisions/where-the-time-goes.md), on 500 real machines: 4.1 and 2.07 times the limit | a0901964 | `benchmarks/fleet_timeline.py record` |
+| Where the time goes, at full size | [The tables](decisions/where-the-time-goes.md), on 500 real machines: 4.1 and 2.07 times the limit. Forty real workers of 8 cores in three zones answer the scale study's other questions, that of a 64-core worker only by extrapolation. A slow coordinator recurred, and followed its machine's steal time. | a0901964, 296b4f11 | `benchmarks/fleet_timeline.py record` |
 | 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | Met with simulated workers: 98.8, 100, 100 and 100%, nearly all of it search. All processes shared 11 cores, on which the scheduler did not wait. On 4 contended cores, hour 8 had 94.4%. | 67583c18 | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
-| The gate's p99 is under 100 ms in those hours | **Partly met.** A standby, which clients ask first, had 2,079, 23, 36 and 25 ms, and the scheduler 314, 52, 74 and 132 ms, with no refusal. Tests ran on the other cores. The delay in hour 1 has not been traced. | The same | The same |
-| Costs do not grow with age | A result takes 1.2 to 1.4 ms, a pass 2.4 to 3.0 ms and a verdict 0.33 to 0.36 ms, in all four hours ([details](decisions/costs-against-age.md)) | af023b26 | `python benchmarks/fleet_costs.py` |
-| The next release spends at most 5% of its CPU on earlier items | 3,509 core-seconds of reruns and one waiver after hour 72, on 8 x 64 simulated executors. It was 891 without a waiver before [untested hits were kept](bugs/dropped-untested-hits.md). The search around earlier items takes 4.6%, and took 35%. | 386eb123 | `python benchmarks/cluster_fleet.py --hours 72 --recent-units 30 --units-per-hour 1 --steps steady next-release --agents 8 --executors 64 --seconds 2 --findings 2 --no-peers` |
-| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | 233 MiB and 2.7 s from a current checkpoint, before untested hits were kept, which adds a computed 10 MB for each candidate (a repeat at 67583c18 had not written its store after 13 minutes); 1,000 workers add about 700 MiB. After a change of the source: 1.1 to 4.1 s. **Not met** by an upgrade that raises `checkpoint.VERSION` or `CHECK_VERSION`, or by that from 7df98ba. | af023b26, d13346db | `python benchmarks/fleet_store.py DIR --checks 182500 --build-sets 27 --hours 72`, then a timed start |
+| The gate's p99 is under 100 ms in those hours | **Partly met**, with simulated workers. In hour 72, with each server on its own machine: 55 to 81 ms on a standby, which clients ask first, and 74 to 104 ms on the scheduler. On a host that stole two cores, a standby took up to 5 s and refused 139 of 1,600. On one shared machine, hours 1, 8, 32 and 72 had 2,079, 23, 36 and 25 ms on a standby, and 314, 52, 74 and 132 ms on the scheduler. Two repeats of hour 1 had 55 and 68 ms, and 367 and 702 ms while the scheduler waited for a core for a quarter of the time. Hour 1 has had no quiet machine. | 296b4f11; 67583c18; 363493e7 | The same, also with `--remote` |
+| Costs do not grow with age | **Partly met** ([plots](decisions/costs-against-age.md#with-all-hits-kept)). From hour 1 to 72, a result, a pass and a verdict are flat at 0.8, 1.3 and 0.6 ms. Over 27 candidates, results and passes stay flat, but a new release's verdict grows from 0.4 to 2.8 ms, and the state from 32 to 130 MiB. | 446b05b5 | `python benchmarks/fleet_costs.py`, also with `--histories 0 9 18 27 --hours 72` |
+| The next release spends at most 5% of its CPU on earlier items | Met for a campaign of that size, as computed from its tasks at the real cost of a rerun: 4.5 core-hours after hour 72, and 121 after 27 candidates. That is 0.0001% and 0.003% of 72 hours on 1,000 x 64 executors, and 5% of 90 and 2,400 core-hours. Each campaign with over 100,000 hits needs one waiver. **A short campaign misses it:** on 320 real executors, reruns were 28% of the first 13.5 core-hours. The search around earlier items takes 4.6%. | 446b05b5, 296b4f11, 386eb123 | The same |
+| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | Met: 289 MiB and 6.7 s from a checkpoint, and 1,109 MiB with 1,000 simulated workers. After an upgrade that changes the checkpoint's version: 1.8 to 2.9 s, if `coordinator --prepare` has run beside the old release. That took 314 s for the 1.4 million records of the generated year, whose earlier hours have few units. A real year that is never pruned would take about 60 hours (extrapolated). | 446b05b5 | `python benchmarks/cluster_fleet.py --hours 72 --releases 27 --checks 182500 --steps steady restart upgrade` |
 | A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
 | The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
-| 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return | 2e4a17e0 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
-| A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 400 x 64 simulated executors: the budget and 17 s, on 11.1%. **Not run** at 1,000 or after 27 releases. With real builds on three cores, a base with a frequent bug took 110 s for a budget of 20 s, which **misses**. | 2e4a17e0, b3cedd38 | `python benchmarks/elastic_fleet.py --agents 400 --hours 72 --releases 1 --checks 182500 --check-count 40 --burst 30` |
+| 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return. On 40 real workers: no refusal in 1,246, survivors at least 90% busy, and all 94% after 6 s. | 2e4a17e0, 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
+| A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 1,000 x 64 simulated executors after 27 releases and 182,500 checks: the budget and 28 s, on 4.5%, with 99.4% of the fleet busy. Met by all 32 checks on 40 real workers, also under pre-emption: the budget and 2 s at most. With real builds on three cores, a base with a frequent bug takes 43 to 61 s for a budget of 20 s. | 446b05b5, 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --releases 27 --checks 182500 --check-count 40 --burst 30` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
 | The long history check exits with 0 | Exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 67583c18 | CONTRIBUTING.md, "The history check" |
 | Its second workload, with checks, closures, retirement and pruning, exits with 0 | Exit code 0: no violation in 131,212 requests and 200 faults, and a worst failover of 0.25 s | 908366b8 | `python -m history retention DIR` |

@@ -116,4 +116,10 @@ xychart-beta
 ```
 
 **Results and passes are flat. Verdicts, the state and the next release's checks are not:** they follow the evidence, which every later release must pass, and the 200 bytes of each check.
-That is 3.6 MiB and 4.3 core-hours for each candidate with a frequent bug. Queries that one read releases now share a verdict, so a backlog of them no longer feeds itself.
+That is 3.6 MiB and 4.3 core-hours for each candidate with a frequent bug. Queries that one read releases now share a verdict, so a backlog of them no longer feeds itself. Its effect on the p99 is not measured.
+
+With real servers on that year and 1,000 simulated workers, the fleet was 99.4% busy beside 70 checks, at a load average of 130 to 190. At over 200, where the scheduler waited for a core 40% of the time,
+only 25% was useful work, and [the next release's tasks were quarantined](../bugs/slow-workers-quarantined-tasks.md). That run was not repeated with 1,000 workers.
+
+A trace of the scheduler in hour 1 had a flat profile, and collections of the youngest generation of 38 to 94 ms. Python counts allocations minus deallocations, so a steady load collects rarely and late.
+Calling `gc.collect(1)` five times a second should shorten those. It was written, and dropped because no quiet machine was there to measure it.
