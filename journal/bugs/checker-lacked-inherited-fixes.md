@@ -21,7 +21,7 @@ A [fix with evidence holds for later releases](../decisions/closures.md), but th
 then got the accepted keys and recorded itself as conclusive. The `lost_write` was the same race after a closure: the verdict no longer relied on the
 closure, and so did not list it.
 
-**Change.** No limit, timing, workload or seed changed. `tests/history/fix_evidence.py` has the rule, which is stricter than the old one in three ways.
+**Change.** No limit, timing, workload or seed changed. `tests/history/fix_evidence.py` has the rule. It accepts the first case below, and is stricter than the old one in the others.
 
 | | Old checker | New checker |
 |---|---|---|
@@ -31,5 +31,10 @@ closure, and so did not list it.
 | A closure that the coordinator rejected | Accepted | Not accepted |
 
 All 8 failed histories pass the new checker. A coordinator that inherits from any builds gave a `stale_clean` in 2 of 2 runs.
+
+**The first version was too weak.** An independent review (`checks/tester-history-checker.md`) built seven wrong histories that it accepted and the old checker rejected.
+It knew the builds with the bug only from `blocked` replies. Executors now record each diagnosis, and a finding without one inherits nothing. A refused start is
+bounded by the first reply or task that shows its builds. Where that leaves the order of two starts open, the checker accepts both orders, as it does for all concurrent requests.
+It does not model `release` or the comparison of code, which only forbid further inheritance.
 
 **Test.** `tests/history/test_fix_evidence.py`.

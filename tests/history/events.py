@@ -159,6 +159,14 @@ class Recheck(Event):
     is_conclusive: bool = True
 
 
+class Diagnosis(Event):
+    """An executor showed that `builds` have the bug `signature`, and has not yet sent its result."""
+
+    builds: str
+    signature: str
+    time: float
+
+
 class Fault(Event):
     """A fault that began no earlier than `start`, and was undone by `end`.
 
@@ -235,6 +243,7 @@ AnyEvent = (
     | KnownScenarios
     | Rerun
     | Recheck
+    | Diagnosis
     | Fault
     | Isolation
     | Repair

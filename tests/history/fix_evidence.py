@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from history.events import Event, Recheck, Request, get_earliest_times, select_events
+from history.events import Diagnosis, Event, Recheck, Request, UnitStarted, get_earliest_times, select_events
 
 
 class FixEvidence:
@@ -26,9 +26,18 @@ class FixEvidence:
                 self._closures[request.subject].append((request.builds, request.start))
         starts = [request for request in requests if request.operation == "start"]
         self._start_sent_at = get_earliest_times((item.builds, item.start) for item in starts)
+        # A refused start can take effect, so any reply or task that shows the builds bounds their start.
+        diagnoses = select_events(events, Diagnosis)
+        tasks = (*select_events(events, UnitStarted), *rechecks, *diagnoses)
         self._started_at = get_earliest_times(
-            (item.builds, item.end) for item in starts if item.outcome == "ok"
+            [
+                *((item.builds, item.end) for item in requests if item.outcome == "ok"),
+                *((event.builds, event.time + clock_error_s) for event in tasks),
+            ]
         )
+        self._diagnoses: dict[str, list[tuple[str | None, float]]] = defaultdict(list)
+        for event in diagnoses:
+            self._diagnoses[event.signature].append((event.builds, event.time - clock_error_s))
         self._blocked_at: dict[str, dict[str | None, float]] = defaultdict(dict)
         pairs = (((key, item.builds), item.end) for item in requests for key in item.blocking_findings)
         for (finding, builds), time in get_earliest_times(pairs).items():
@@ -48,18 +57,26 @@ class FixEvidence:
         self, sources: list[tuple[str | None, float]], finding: str, reply: Request
     ) -> Iterator[str | None]:
         """Yield the builds among `sources` whose acceptance of `finding` can hold for `reply`."""
-        origins = [
+        diagnoses = self._diagnoses[self.signatures.get(finding, "")]
+        # The source must follow one of the builds that have the bug, and all that were shown to have it.
+        possible_origins = {builds for builds, time in diagnoses if time <= reply.end}
+        certain_origins = [
             builds
             for builds, time in self._blocked_at[finding].items()
             if time < reply.start and self._precedes(builds, reply.builds)
         ]
         for source, time in sources:
-            is_in_order = source == reply.builds or not (
-                self._precedes(reply.builds, source)
-                or any(source == origin or self._precedes(source, origin) for origin in origins)
+            is_inherited = (
+                self._can_follow(reply.builds, source)
+                and source not in possible_origins
+                and any(self._can_follow(source, origin) for origin in possible_origins)
+                and all(self._can_follow(source, origin) for origin in certain_origins)
             )
-            if time <= reply.end and is_in_order:
+            if time <= reply.end and (source == reply.builds or is_inherited):
                 yield source
+
+    def _can_follow(self, later: str | None, earlier: str | None) -> bool:
+        return later != earlier and not self._precedes(later, earlier)
 
     def _precedes(self, first: str | None, second: str | None) -> bool:
         """Test whether the builds `first` had a campaign before one was requested on the builds `second`."""

@@ -11,8 +11,23 @@ import msgspec
 
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
-from forkhunt.model.work import ExploreRequest, ExploreResult, RerunRequest, VerifyRequest, VerifyResult
-from history.events import Recheck, Recorder, UnitFinished, UnitStarted, compute_builds_key, get_time
+from forkhunt.model.work import (
+    Analysis,
+    ExploreRequest,
+    ExploreResult,
+    RerunRequest,
+    VerifyRequest,
+    VerifyResult,
+)
+from history.events import (
+    Diagnosis,
+    Recheck,
+    Recorder,
+    UnitFinished,
+    UnitStarted,
+    compute_builds_key,
+    get_time,
+)
 
 FACTORY = "history.recording_engine:RecordingEngine"
 PATH_VARIABLE = "HISTORY_UNITS_PATH"
@@ -43,6 +58,12 @@ class RecordingEngine:
             (request.scenarios, request.digests), lambda: self._engine.rerun(request), keys
         )
 
+    def analyze(self, *arguments, **options) -> Analysis:
+        analysis = self._engine.analyze(*arguments, **options)
+        if analysis.cause:
+            self._recorder.record_event(Diagnosis(self._builds, analysis.cause.signature, get_time()))
+        return analysis
+
     def verify(self, request: VerifyRequest, old_builds) -> VerifyResult:
         result = self._engine.verify(request, old_builds)
         if (cause := request.target.cause) and result.fix.status in ("fixed", "inconclusive"):
@@ -50,6 +71,8 @@ class RecordingEngine:
                 request.accepted_keys
             )
             self._recorder.record_event(Recheck(self._builds, cause.signature, get_time(), is_conclusive))
+        elif cause and result.fix.status == "reproduces":
+            self._recorder.record_event(Diagnosis(self._builds, cause.signature, get_time()))
         return result
 
     def _compute_key(self, inputs: object) -> str:

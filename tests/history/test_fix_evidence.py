@@ -2,19 +2,15 @@
 
 import pytest
 
-from history.events import Event, Recheck
+from history.events import Diagnosis, Event, Recheck, UnitFinished, UnitStarted
 from history.retention_checker import check_retention
 from history.test_checker import FINDING, create_audit, create_gate, create_list, create_request, get_kinds
 
 # The order of the first campaigns. The start of "beside" overlaps that of "b".
 START_TIMES = {"before": 0, "buggy": 2, "between": 4, "b": 6, "beside": 6.5, "after": 8}
-HISTORY = [
-    *(create_request("start", time, builds=builds) for builds, time in START_TIMES.items()),
-    create_gate(10, "blocked", builds="buggy", blocking_findings=("f",)),
-    create_list(10, FINDING),
-    create_gate(20, "clean"),
-    *create_audit(),
-]
+STARTS = {builds: create_request("start", time, builds=builds) for builds, time in START_TIMES.items()}
+REPLIES = [create_list(10, FINDING), create_gate(20, "clean"), *create_audit()]
+HISTORY = [*STARTS.values(), Diagnosis("buggy", "signature", 9), *REPLIES]
 INCONCLUSIVE = Recheck("b", "signature", 12, is_conclusive=False)
 
 
@@ -37,6 +33,29 @@ def test_only_a_release_between_the_bug_and_the_builds_is_inherited(create_sourc
 def test_inherited_fix_needs_a_recheck_and_must_precede_the_reply(create_source):
     assert get_kinds([*HISTORY, create_source("between", 15)]) == {"stale_clean"}
     assert get_kinds([*HISTORY, INCONCLUSIVE, create_source("between", 22)]) == {"stale_clean"}
+
+
+def test_nothing_is_inherited_without_builds_that_have_the_bug():
+    assert get_kinds([*STARTS.values(), *REPLIES, INCONCLUSIVE, create_proof("between", 15)]) == {
+        "stale_clean"
+    }
+
+
+@pytest.mark.parametrize(("blocked_at", "expected"), [(17, {"stale_clean"}), (19.5, set())])
+def test_fix_is_not_inherited_once_its_bug_has_returned(blocked_at, expected):
+    returned = [
+        create_request("start", 1.5, builds="overlapping"),
+        create_gate(blocked_at, "blocked", builds="between", blocking_findings=("f",)),
+    ]
+    assert get_kinds([*HISTORY, *returned, INCONCLUSIVE, create_proof("overlapping", 15)]) == expected
+
+
+@pytest.mark.parametrize(("refused", "source"), [("before", "before"), ("b", "after")])
+def test_unit_bounds_a_refused_start(refused, source):
+    start = create_request("start", START_TIMES[refused], builds=refused, outcome="refused")
+    events = [*(start if event is STARTS[refused] else event for event in HISTORY), create_proof(source, 15)]
+    unit = [UnitStarted("u", refused, start.end), UnitFinished("u", start.end)]
+    assert get_kinds([*events, INCONCLUSIVE, *unit]) == {"stale_clean"}
 
 
 def test_rejected_closure_and_inconclusive_recheck_are_not_inherited():
