@@ -88,6 +88,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Sealed segments](decisions/segments.md) |
 | 2027-01-10 | [Sets of builds retire](decisions/retirement.md) |
 | 2027-01-10 | [Snapshots and a step cache for daemons](decisions/native-snapshots.md) |
+| 2027-01-10 | [The cost of triage](decisions/cost-of-triage.md) |
 | 2027-01-10 | [The executable specification as Ethereum's reference model](decisions/ethereum-reference-model.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
 | 2027-01-10 | [Three conditions of a fix](decisions/three-conditions-of-a-fix.md) |

@@ -64,6 +64,18 @@ Each row is the median and range of three alternating runs on one core, against 
 | Minimizing takes 2 times less | **Missed:** 1.97 (1.11 to 2.62) over seven forks, with one alternation each | Just before 7e561aae | `minimize` |
 | Cached and uncached runs are equal | Yes | CI | `pytest tests/daemons/test_step_cache.py tests/native/test_cached_hooks.py` |
 
+## The cost of triage
+
+[cost-of-triage.md](decisions/cost-of-triage.md) has the profile and each change's gain.
+
+| Target | Result | Commit | Command |
+|---|---|---|---|
+| Triage takes 25% of 2 core-hours on set E | **Not measured at that budget.** With 0.5 core-hours on 32 executors it took 86 to 88%, and 86 to 90% at 7df98ba, in three alternating runs. | Just before 6f0bd66c | `python -m benchmarks.score e --core-hours 0.5 --jobs 32` |
+| Set E: 29 of 30 saved, with 1.3 findings each | **Missed** in those runs: 18, 20 and 20, with 1.33 to 1.5 findings each. 7df98ba saved 20, 21 and 21, with 1.24 to 1.33. | The same | The same |
+| `make demo` takes half the time of 7df98ba | **Not timed, and probably missed.** It passed once on 3 cores, with 7 findings and under 50 reports. Triage took 237 of its 921 task seconds, and rechecks and reruns 446. | The same | `make demo` |
+| A daemon's analysis takes less CPU | 1.2 and 1.7 times less for two forks of NATS, and no less for four other forks, against this round's earlier commits | The same | A script around `LocalEngine.analyze` |
+| Replays never starve the search | Beyond their first 10 core-minutes, the search gets half of the CPU | CI | `pytest tests/cluster/test_confirmation_tasks.py` |
+
 ## After a finding
 
 | Target | Result | Commit | Command |
