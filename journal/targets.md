@@ -27,7 +27,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | Met with simulated workers: 98.8, 100, 100 and 100%, nearly all of it search. All processes shared 11 cores, on which the scheduler did not wait. On 4 contended cores, hour 8 had 94.4%. | 67583c18 | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
 | The gate's p99 is under 100 ms in those hours | **Partly met**, with simulated workers. In hour 72, with each server on its own machine: 55 to 81 ms on a standby, which clients ask first, and 74 to 104 ms on the scheduler. On a host that stole two cores, a standby took up to 5 s and refused 139 of 1,600. On one shared machine, hours 1, 8, 32 and 72 had 2,079, 23, 36 and 25 ms on a standby, and 314, 52, 74 and 132 ms on the scheduler. Two repeats of hour 1 had 55 and 68 ms, and 367 and 702 ms while the scheduler waited for a core for a quarter of the time. Hour 1 has had no quiet machine. | 296b4f11; 67583c18; 363493e7 | The same, also with `--remote` |
 | Costs do not grow with age | **Partly met** ([plots](decisions/costs-against-age.md#with-all-hits-kept)). From hour 1 to 72, a result, a pass and a verdict are flat at 0.8, 1.3 and 0.6 ms. Over 27 candidates, results and passes stay flat, but a new release's verdict grows from 0.4 to 2.8 ms, and the state from 32 to 130 MiB. | 446b05b5 | `python benchmarks/fleet_costs.py`, also with `--histories 0 9 18 27 --hours 72` |
-| The next release spends at most 5% of its CPU on earlier items | Met for a campaign of that size, as computed from its tasks at the real cost of a rerun: 4.5 core-hours after hour 72, and 121 after 27 candidates. That is 0.0001% and 0.003% of 72 hours on 1,000 x 64 executors, and 5% of 90 and 2,400 core-hours. Each campaign with over 100,000 hits needs one waiver. **A short campaign misses it:** on 320 real executors, reruns were 28% of the first 13.5 core-hours. The search around earlier items takes 4.6%. | 446b05b5, 296b4f11, 386eb123 | The same |
+| The next release spends at most 5% of its CPU on earlier items | Met for a campaign of that size, as computed from its tasks at the real cost of a rerun: 4.5 core-hours after hour 72, and 121 after 27 candidates. That is 0.0001% and 0.003% of 72 hours on 1,000 x 64 executors, and 5% of 90 and 2,400 core-hours. With real servers and 100 x 64 simulated executors, the release after that year was `clean` after 233 s, 122 core-hours and 28 waivers: one for each campaign with over 100,000 hits. **A short campaign misses it:** on 320 real executors, reruns were 28% of the first 13.5 core-hours. The search around earlier items takes 4.6%. | 446b05b5, 296b4f11, 386eb123 | The same |
 | After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | Met: 289 MiB and 6.7 s from a checkpoint, and 1,109 MiB with 1,000 simulated workers. After an upgrade that changes the checkpoint's version: 1.8 to 2.9 s, if `coordinator --prepare` has run beside the old release. That took 314 s for the 1.4 million records of the generated year, whose earlier hours have few units. A real year that is never pruned would take about 60 hours (extrapolated). | 446b05b5 | `python benchmarks/cluster_fleet.py --hours 72 --releases 27 --checks 182500 --steps steady restart upgrade` |
 | A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
 | The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
