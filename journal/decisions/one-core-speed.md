@@ -99,3 +99,46 @@ Thousands of deliveries per core-second, in three alternating runs. In the first
 The five bugs gave 29 to 34 findings on 30283d6, and 8 or 9 now. With them the large stages get 38% of the CPU instead of 51%, and each
 of their seconds gives 28% fewer deliveries. A run has 1.8 core-hours, so it says nothing about a whole hour on 8 cores.
 A profile of 15 units is still flat: the kernel with the clients 42%, resets 8%, ledger prediction 8%, and no other function above 2% by itself.
+
+## The roofline of a million deliveries
+
+The target of 1,000,000 deliveries for each core-second allows 1 µs for each. These figures are from one warm process on a loaded host, at e5c21951, with only the two large stages.
+It made 670,000 to 720,000, so a delivery took about 1.4 µs. `benchmarks/roofline.py` gave 2,180,000 for the clients alone, or 0.46 µs.
+
+| Part | Share | µs for each delivery |
+|---|---|---|
+| The clients' code, by wasmtime's map for `perf` | 44% | 0.62 |
+| The kernel, calls into clients, their page faults and growth | 13% | 0.18 |
+| Starting instances: 59 in each scenario, half of them restarts | 13% | 0.18 |
+| Forgeries | 7% | 0.10 |
+| Ledger prediction, to encode transactions | 4% | 0.06 |
+| The rule monitor and the result | 6% | 0.08 |
+| Generation | 4% | 0.06 |
+| Crash recovery of files | 3% | 0.04 |
+| Everything else | 6% | 0.08 |
+
+The first two rows take 0.8 µs. So all others would have to shrink from 0.6 to 0.2 µs, on a machine whose other cores leave the caches alone. No Python function has over 1% by itself.
+The worst gap is the reset of an instance, with 9%:
+
+| Client | Pages | Private | Changed | Reading the pagemap | The rest of the reset |
+|---|---|---|---|---|---|
+| Go | 990 | 240 | 90 | 56 µs | 109 µs |
+| C, Rust | 105 | 55 | 30 | 12 µs | 30 µs |
+
+Each variant ran at once with its control on one core, with equal counts:
+
+| Change | Speedup |
+|---|---|
+| `memcmp` for each private page, and a copy only if it differs | 1.00 in three pairs. I had expected a gain, since 62% of Go's private pages are unchanged. The time is the latency of reading cold lines, and not the writes. |
+| Cranelift without its Spectre mitigations | 1.00 |
+| Functions aligned to 64 bytes, and a memory that cannot move | 1.00 |
+
+| Not built | Gain at most |
+|---|---|
+| Reading the pagemap only for pages that are not known to be private | 1%. Go's private pages are in 28 runs, each of which would cost a call. |
+| No collection of cycles between units | 1.3% of a campaign. It frees the simulators of triage. |
+| A disk cache of Go's 1,021 boot variants | 4% of an executor's first minute, and nothing afterwards |
+| Larger batches, or fewer shadows, restarts or forgeries | These raise the figure by searching less. |
+
+**The target is missed, and nothing was changed.** What remains is a redesign: to run several steps of one node in a row, with rollback, which would approach the clients' 0.46 µs, and to
+compile the adversary and the ledger model, which would take them out of plain Python.
