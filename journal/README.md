@@ -112,6 +112,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Independent check of the native runtime's fixes](checks/tester-native.md) |
 | 2027-01-10 | [Independent check of the test of a fix](checks/tester-fixes.md) |
 | 2027-01-10 | [Independent check of untested triggers](checks/tester-fixes-triggers.md) |
+| 2027-01-10 | [One long campaign on the hard bugs](checks/long-hard-campaign.md) |
 
 ## Bugs
 

@@ -76,6 +76,16 @@ Each row is the median and range of three alternating runs on one core, against 
 | A daemon's analysis takes less CPU | 1.2 and 1.7 times less for two forks of NATS, and no less for four other forks, against this round's earlier commits | The same | A script around `LocalEngine.analyze` |
 | Replays never starve the search | Beyond their first 10 core-minutes, the search gets half of the CPU | CI | `pytest tests/cluster/test_confirmation_tasks.py` |
 
+## The depth of the search
+
+| Target | Result | Commit | Command |
+|---|---|---|---|
+| Counts beyond the generators' limits are reached | With a comparison: 36 of 60 trials of 55 core-seconds, against 2. **Not shown** for a count that wraps: 0 of 36. | 8eb6bad1 | `benchmarks/bugs_alone.py --patches benchmarks/patches/counters/*` ([details](decisions/counter-solver.md)) |
+| More for `lift` | 58 of 96 trials fork in 60 core-seconds, against 43 | 6b924b0e, before its rebase | The same, with `--strategies no-counters` |
+| The score does not fall | Set E: 26 of 30 in one trial of 1.3 core-hours; 0.4.0 has 24 to 26 in 2. The other sets were not scored. | Shortly before 8eb6bad1 | `make score SCORE_FLAGS="e --jobs 3"` |
+| A campaign of 16 core-hours on the hard bugs | **Only 2.6 core-hours:** 12 of 16 saved, and three more have blocking reports | The same | [long-hard-campaign.md](checks/long-hard-campaign.md) |
+| 1,000,000 deliveries for each core-second of the large clusters | **Missed.** No change gained anything. One warm process makes about 700,000, and the clients and the kernel alone take 0.8 µs for each. | 6b924b0e, before its rebase | [one-core-speed.md](decisions/one-core-speed.md#the-roofline-of-a-million-deliveries) |
+
 ## After a finding
 
 | Target | Result | Commit | Command |

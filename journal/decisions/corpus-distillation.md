@@ -17,3 +17,15 @@ generation within seconds with what the first minutes of any campaign find.
 
 A scenario's value is the probability that it is chosen as a parent, for each byte. The new generation is a feed like any other, so a pinned version still means one corpus. A
 coordinator writes it once, and a crash meanwhile leaves a smaller one. The hourly limit stays, since the log keeps every generation.
+
+## Measurements
+
+A campaign of 2.6 core-hours left a corpus of 37.7 MB, which was distilled to at most half. One unit of 6 seconds of ordinary scenarios then ran on each:
+
+| Corpus | MB | Scenarios | Records | Entries that the unit added | Their kB |
+|---|---|---|---|---|---|
+| Full | 37.7 | 2,883 | 4,451 | 13 | 211 |
+| Distilled | 9.5 | 874 | 4,451 | 18 | 234 |
+| Empty | 0 | 0 | 0 | 130 | 1,101 |
+
+With the corpus of one minute, all three grew alike, since most features were still new. To distill 64 MiB and encode the records takes a coordinator 0.3 s.

@@ -47,8 +47,13 @@ symptom that can never fork does not starve a campaign with many bugs. A report 
 | Change | Bugs | Forks before | Forks after |
 |---|---|---|---|
 | More for `lift` (`no-counters`), 60 s | Eight with an early symptom and an improbable fork, 32 trials | 16, 13, 14 | 18, 15, 25 |
-| All, 40 s | Set E, 30 trials | 22, 25, 26 | 23, 26, 26 |
-| All, 40 s | Hard, 16 trials | 11, 11, 12 | 12, 10, 10 |
+| The solver, 55 s | The five with a compared count, 20 trials | 1, 0, 1 | 9, 13, 14 |
+| The limits after 16 core-hours (`--age 16`), with `single_node=100`, 55 s | Three whose count wraps at 4,096 or 8,192, 12 trials | 0, 0, 0 | 0, 0, 0 |
+| More for `lift` and the solver, 40 s | Set E, 30 trials | 22, 25, 26 | 23, 26, 26 |
+| The same | Hard, 16 trials | 11, 11, 12 | 12, 10, 10 |
 
 The geometric mean of set E's times fell from 6.1, 5.2 and 5.8 to 4.8, 4.8 and 5.0 core-seconds. That of the hard set was 13.5, 12.4 and 8.0, and is 13.0, 12.6 and 8.0.
 The eight bugs of the first row were those of the study that proposed the change, and one more.
+
+**The growing limits have shown no gain.** A trial has only a few loops of the raised length, and few of those repeat the right operation. A campaign of that age has many more,
+which was not measured. Nor was the triage of a hit with thousands of rules.
