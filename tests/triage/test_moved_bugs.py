@@ -2,6 +2,7 @@
 
 import hashlib
 from pathlib import Path
+from random import Random
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from test_report_doubts import find_report
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.engine.local import create_engine
 from forkhunt.files.loading import load_scenario
+from forkhunt.fuzzer.neighbors import NeighborGenerator
 from forkhunt.model.build import Build
 from forkhunt.model.finding import Cause
 from forkhunt.model.fixes import FixTarget
@@ -247,14 +249,14 @@ def test_partial_fix_that_covers_the_stored_scenario_is_no_fix(
     ).is_fixed
 
 
-def test_partial_fix_for_a_number_that_is_written_as_a_power_is_no_fix(load_builds, tmp_path):
-    path, condition = CLIENTS_DIRECTORY / "bugs/expiry-signed/bug.patch", "(int64_t)transaction.expiry <"
-    text = path.read_text().replace(condition, f"transaction.expiry != 1ULL << 63 && {condition}")
-    (partial := tmp_path / "partial.patch").write_text(text)
-    rules = (Submit(transaction=Transaction(expiry="2^63")),)
-    scenario = structs.replace(RARE_ID, heights=1, clients=("rust", "c"), stakes=(10, 10), rules=rules)
-    result = verify_scenario(load_builds(path), load_builds(partial), scenario)
-    assert not result.is_fixed and result.fix.variant_count < 60
+def test_variants_change_a_number_that_is_written_as_a_power(load_builds):
+    """A partial fix can cover only the one value that the minimizer has left."""
+    simulator, transaction = create_engine("nerova", load_builds()).simulator, Transaction(expiry="2^63")
+    parent = structs.replace(RARE_ID, rules=(Submit(transaction=transaction),))
+    generator = NeighborGenerator(Random(1), simulator, [parent])
+    rules = (rule for _ in range(200) for rule in generator.generate_variant().rules)
+    expiries = {str(rule.transaction.expiry) for rule in rules if isinstance(rule, Submit)}
+    assert sum(text.isdigit() and 1 << 63 < int(text) < 1 << 64 for text in expiries) >= 10
 
 
 def test_partial_fix_for_round_0_of_a_minimal_schedule_is_no_fix(load_builds, tmp_path):
