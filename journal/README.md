@@ -323,6 +323,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A late copy of a start cost a campaign its turn](bugs/late-copy-of-a-start.md) |
 | 2027-01-10 | [A later fault decided the blame for a deviation](bugs/blame-for-a-later-fault.md) |
 | 2027-01-10 | [A long campaign collapsed, because applying a unit grew with its part number](bugs/part-number-masks.md) |
+| 2027-01-10 | [A partial fix for a power of two passed](bugs/partial-fix-for-a-power-of-two.md) |
 | 2027-01-10 | [A real fork without faults was blamed on the description](bugs/real-fork-blamed-on-the-description.md) |
 | 2027-01-10 | [A rejected background request ended its node](bugs/failed-background-requests.md) |
 | 2027-01-10 | [A report lost its simulator version in the test of its fix](bugs/simulator-version-of-a-report.md) |

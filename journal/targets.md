@@ -7,15 +7,15 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| No kept bug is `fixed`, in 200 pairs of releases | 0 of 87 kept bugs, in 205 pairs: 191 WebAssembly, 6 raftkv and 8 through a cluster. The run was stopped before its 255 pairs. The result is tuned: earlier runs passed partial fixes (5 of 12, then 1 of 110), and so did [a tester](checks/tester-fixes.md), and the rules were changed for those. [A second tester](checks/tester-fixes-triggers.md) found **four kinds that still pass**. | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
-| 95% of true fixes of WebAssembly builds need no closure | 72 of 74 (97%). Through a cluster, 2 of 2. This precedes the rule for moved comparisons, which can lower it. | The same | The same |
-| The daemons' share | raftkv: 0 of 3, and 3 of 8 under the earlier rules. The real fixes of etcd 3.5.6, etcd 3.5.14 and NATS 2.10.29 were all inconclusive. | The same; ff4cf203 | The same; `replay --builds` |
-| No second decision | 0 of 39 | dab0c09a, 660ec011 | `python -m benchmarks.releases --seed 7411` |
+| No kept bug is `fixed`, in 200 pairs of releases | **Missed at first:** 1 of 112 kept bugs, in 259 pairs: 225 WebAssembly, 22 raftkv and 12 through a cluster. That [partial fix](bugs/partial-fix-for-a-power-of-two.md) reproduces at a843f33f, where only its bug ran again. The seed was new, and the bugs were not. [Two kinds still pass](decisions/three-conditions-of-a-fix.md#what-still-passes). | 56594c23 | `python -m benchmarks.releases --seed 90217`, in six parts |
+| 95% of true fixes of WebAssembly builds need no closure | 84 of 86 (98%). Through a cluster, 3 of 3. | The same | The same |
+| The daemons' share | raftkv: 3 of 8. That is 3 of 4 fixes alone, and 0 of 4 with another heartbeat. The real fixes of etcd 3.5.6, etcd 3.5.14 and NATS 2.10.29 were inconclusive at ff4cf203, and did not run again. | The same | The same |
+| No second decision | **Missed:** 1 of 50. That release reverts an unrelated edit of the closed one, and so reads as [a branch without the fix](decisions/closures.md). | The same | The same |
 | A daemon goes from `blocked` to `clean` with one closure | Yes, for etcd 3.5.5 to 3.5.6 and for raftkv. A submitted scenario showed each bug, and each campaign had 4 generated scenarios. | 660ec011 | `campaign start`, `campaign submit`, `gate`, `findings close` |
-| No test of one fix takes over 30 core-minutes | At most 69 CPU s in the benchmark, and 558 for NATS | ff4cf203 | `replay --builds` |
-| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s on 4 cores, under the earlier rules. It now needs a closure. | 89becf25 | `replay BUNDLE --builds new.toml --jobs 4` |
+| No test of one fix takes over 30 core-minutes | At most 61 CPU s in the benchmark, and 558 for NATS. One budget of 12 minutes of work now covers the whole test; a test with a reduced budget checks that. | 56594c23, ff4cf203 | The benchmark; `replay --builds` |
+| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s with 3 jobs, by 10 hits in 35 variants. The finding came from a new search, since the first scenario no longer shows the bug. The comparison with the old run was corrected on this case. | 56594c23 | `replay BUNDLE --minimized --builds fixed.toml --jobs 3` |
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
-| No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. | 6793849b | `python -m benchmarks.blame` |
+| No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. This precedes [a change of blame](bugs/another-bug-held-a-true-fix.md). | 6793849b | `python -m benchmarks.blame` |
 | Stored data of earlier releases opens whole | Yes | CI | `pytest tests/cluster/test_stored_waivers.py tests/gate/test_stored_data_directory.py tests/formats` |
 | `make demo` passes 20 times in a row | **Not shown.** Three early runs passed. At 6293baf3, 2 of 4 failed, for [one wrongly blamed report](bugs/blame-for-a-later-fault.md). After that fix, 7 of 7 passed. At 9c5ee678, 1 of 2 failed, for [another one](bugs/another-bug-held-a-true-fix.md). | 04fa1e55 to 9c5ee678 | `make demo` |
 
