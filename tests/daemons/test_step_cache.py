@@ -16,6 +16,7 @@ from forkhunt.fuzzer.mutators import Mutator
 from forkhunt.model import work
 from forkhunt.model.scenario import Crash, Match, add_rules
 from forkhunt.model.scenario_codec import encode_scenario
+from forkhunt.runtimes.native import cached_node
 from forkhunt.runtimes.native.node import NativeNode
 from forkhunt.runtimes.step_cache import SIZE_VARIABLE, StepCache, cache_steps, create_step_cache
 from forkhunt.runtimes.work_clock import read_clocks, read_work
@@ -142,7 +143,8 @@ def test_killed_snapshots_cost_only_time(store, cache):
     assert (statistics.restore_count, statistics.repeated_ticks > 0) == (0, True)
 
 
-def test_step_that_differs_when_it_is_repeated_disables_the_cache(store, cache):
+def test_step_that_differs_when_it_is_repeated_disables_the_cache(store, cache, monkeypatch):
+    monkeypatch.setattr(cached_node, "_MIN_STARTUP_SECONDS", 1e9)
     simulator, parent = create_parent(store)
     cache.get_save_interval = lambda _: 1e9
     check_run(simulator, cache, parent)

@@ -9,6 +9,7 @@ from test_thread_suspensions import FUNCTIONS, TWO_CPUS, DivergenceGoal
 from forkhunt.engine.local import LocalEngine
 from forkhunt.model.scenario import Crash, Match, Pause, Suspend, add_rules
 from forkhunt.model.work import ExploreRequest
+from forkhunt.runtimes.native import cached_node
 from forkhunt.runtimes.step_cache import StepCache, cache_steps
 from forkhunt.triage.minimize.minimizer import Minimizer
 
@@ -26,6 +27,21 @@ def check_branches(cluster, rule, **fields):
         assert cached_result == simulator.run(scenario)
     assert cache.statistics.error_count == 0
     assert cache.statistics.restore_count >= len(branches) > 0
+    cache.clear()
+
+
+@pytest.mark.parametrize(("min_seconds", "is_saved"), [(0, True), (1e9, False)])
+def test_only_a_costly_start_up_is_saved_at_once(tmp_path, monkeypatch, min_seconds, is_saved):
+    monkeypatch.setattr(cached_node, "_MIN_STARTUP_SECONDS", min_seconds)
+    cluster, cache = create_cluster(tmp_path), StepCache(1 << 30)
+    cluster.run()
+    cache.get_save_interval = lambda _: 1e9
+    network = structs.replace(cluster.scenario.network, latency_ms=cluster.scenario.network.latency_ms + 7)
+    for scenario in cluster.scenario, structs.replace(cluster.scenario, network=network):
+        with cache_steps(cache):
+            cached_result = cluster.simulator.run(scenario)
+        assert cached_result == cluster.simulator.run(scenario)
+    assert cache.statistics.restore_count == len(cluster.scenario.clients) * is_saved
     cache.clear()
 
 

@@ -9,6 +9,7 @@ from types import MappingProxyType
 from typing import Any, Final, NamedTuple
 from weakref import WeakKeyDictionary
 
+from forkhunt.model import abi
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import SnapshotError, StepError
 from forkhunt.runtimes.native.errors import ClientError
@@ -28,6 +29,8 @@ _FIRST_SAVE_SECONDS: Final = 0.004
 _NEW_INTERVAL_FACTOR: Final = 2.5
 _REPEATED_INTERVAL_FACTOR: Final = 0.5
 _BRANCH_INTERVAL_FACTOR: Final = 0.15
+# A start-up of this duration is saved before the node's first message, where scenarios of one cluster differ.
+_MIN_STARTUP_SECONDS: Final = 0.25
 
 # By build, the moving average of the duration of a save.
 _save_seconds: Final = WeakKeyDictionary[ExecutableImage, float]()
@@ -72,11 +75,16 @@ class CachedNode:
         self._skipped_steps: list[_SkippedStep] = []
         self._node: NativeNode | None = None
         self._unsaved_seconds = 0.0
+        # The key before the first message, once that has come.
+        self._startup_key: bytes | None = None
 
     def step(self, inbox: list[Record], monotonic_ns: int, wall_ns: int) -> bytes:
         """Return the outbox for `inbox`. Also raise CacheMismatchError."""
         cache, inputs = self._cache, (inbox, monotonic_ns, wall_ns)
         key = sha256(self._key + marshal.dumps(inputs, _MARSHAL_VERSION)).digest()
+        ends_startup = self._startup_key is None and any(kind == abi.MESSAGE for kind, _, _ in inbox)
+        if ends_startup:
+            self._startup_key = self._key
         if self._node is None:
             step, step_key = cache.get_step(key), key
             if step is None or step.tested_height > self._last_height:
@@ -89,7 +97,8 @@ class CachedNode:
                 return step.outbox
         node = self.get_node()
         # A save before the next step, instead of after this one, is never wasted on the end of a node.
-        self._save_if_due(node, _NEW_INTERVAL_FACTOR)
+        is_costly_startup = ends_startup and self._unsaved_seconds >= _MIN_STARTUP_SECONDS
+        self._save_if_due(node, 0 if is_costly_startup else _NEW_INTERVAL_FACTOR)
         (tick_count, startup_work), start_s = read_clocks(), time.perf_counter()
         outbox = node.step(*inputs)
         (end_tick_count, end_startup_work), seconds = read_clocks(), time.perf_counter() - start_s
@@ -157,6 +166,8 @@ class CachedNode:
             self._unsaved_seconds /= 2
             return
         _save_seconds[image] = 0.8 * save_seconds + 0.2 * (time.perf_counter() - start_s)
+        if self._startup_key is not None:
+            cache.get_snapshot(self._startup_key)  # The later snapshots of a run must not evict it.
         cache.add_snapshot(self._key, snapshot)
         cache.statistics.save_count += 1
         self._unsaved_seconds = 0.0
