@@ -102,8 +102,9 @@ Each row is the median and range of three alternating runs on one core, against 
 |---|---|---|---|
 | Both clients propose finalized blocks, and recover from crashes | Yes, on 4 nodes: 209 core-seconds, 4.5 GiB | 6793849b | `forkhunt simulate`, with the faults of docs/ethereum.md |
 | 16 nodes with 1,200 validators, and 64 nodes, finalize with equal digests twice | Met: 355 and 320 core-seconds with 2.7 GiB. The 64 nodes had 128 validators: 731 and 683 core-seconds with 5.9 GiB. | About a778284c | A script around `Simulator.run` |
-| A 16-node scenario takes at most 100 core-seconds | **Missed:** 162 and 170, or 126 and 139 from the step cache | About 4c9a3d22 | The same |
-| A 4-node minimization takes at most 4 minutes | **Missed:** 321 s for the minimizer, and 10 core-minutes for the command | About 4c9a3d22 | `forkhunt minimize` |
-| A planted bug goes from a campaign to `fixed` in 2 core-hours | **Not shown.** One bug of Prysm was named and minimized within 1,430 core-seconds. The test of its fix was stopped after 18 minutes without a verdict. The 100 replays did not run. | About 9e02b85d | `python -m benchmarks.score DIRECTORY --jobs 2`, then `forkhunt replay --expect fixed` |
-| 300 unpatched scenarios give no report from the simulator | **Missed:** about 35 ran, on changing descriptions. They gave no divergence, but 2 stalls, a false `fork_choice` report and an error of the generator, which were traced and corrected. | Several | A script around `Simulator.run` |
+| A 16-node scenario takes at most 100 core-seconds | **Missed:** 106 and 103, and 105 and 113 with a cached start-up, at a load average over 100. It was 162 and 170. | aecee710 and a later commit | `benchmarks/ethereum_costs.py` |
+| A 4-node minimization takes at most 4 minutes | Met for four reports: 57 to 93 core-seconds, in the campaigns of two planted bugs. Three had their first run cached. No divergence was minimized. | 03fa00af, aecee710 | `forkhunt run` |
+| A planted bug goes from a campaign to `fixed` in 2 core-hours | **Partly.** A bug of Prysm went from a blocking report that named it to `clean` in 2,500 core-seconds and 38 minutes on two shared cores. Its fix was `inconclusive`, and needed a closure. No divergence was confirmed. | aecee710 | The commands of docs/ethereum.md, with `--scenarios 4` |
+| A finding replays 100 of 100 times | Met for that report's minimized form, in two processes of 50 with one digest: 1,270 core-seconds. Not run for a divergence. | aecee710 | `forkhunt replay --minimized --repeat 50` |
+| 300 unpatched scenarios give no report from the simulator | **Missed:** 183 ran, and the campaign was stopped before its verdict. They had no divergence, violation or failure, and one lag that is likely Prysm's own ([the check](checks/ethereum-unpatched.md)). | 03fa00af | `forkhunt run --scenarios 300` |
 | CI runs a mixed scenario with a planted bug | A divergence, with equal digests twice | CI | `pytest tests/ethereum` |

@@ -64,6 +64,19 @@ The reference model took about 3 core-seconds. BLS was a tenth of Lodestar's own
 The cheaper start had a cost of its own. Its work fell below the threshold for shared clusters, so each unit had two scenarios and an audit. A
 description that raises `limits.startup_seconds` now always shares them.
 
+## Shared start-up
+
+A second run of 16 nodes, with a partition in slot 0, took 105 core-seconds against 106 for the first. Young's interval saves a node rarely while no run has
+branched, so often no snapshot had its start-up. A node with a costly start-up is now saved before its first message, and its later snapshots do not evict that one.
+With 3 nodes, the second run then restored 3 nodes instead of 2, and took 21.9 core-seconds instead of 23.6. With 16 nodes it took 113, against 103 for the
+first, so **the target is still missed**. The host's load varied by more than the start-up's share of a fifth, and the cause was not found.
+
+## The test of a fix
+
+The unpatched builds were `inconclusive` for a wrong consolidation in Prysm, although the old builds showed it in every timing that ran and the new ones in none.
+Each timing cost four runs, since the new builds also run with Lodestar's other variant. The cause was not traced. Either the budget ended first, or the
+new builds were not tied to the old run: the sidecar logs the wrong state a slot before the block that the report names.
+
 ## Budgets of triage
 
 - The work clock counts calls. It had a fifth of a run's CPU time, so the 12 core-minutes of the test of a fix were an hour. With
