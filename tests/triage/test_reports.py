@@ -181,14 +181,14 @@ def test_explain_shows_the_first_difference_of_a_deviation_report(load_patched, 
     assert re.search(r"\n +c +sends h2 r0 prevote.*\n +go, rust +sends h2 r0 prevote.*nil", output), output
 
 
-def test_rerun_counts_a_rejected_scenario_and_runs_the_others(load_patched, caplog):
+def test_rerun_counts_a_rejected_scenario_and_runs_the_others(load_patched):
     engine = load_patched("trap-at-height-2")
     rejected = encode_scenario(structs.replace(PLAIN, genesis={"removed_key": 1}))
     request = RerunRequest((rejected, encode_scenario(PLAIN)), engine.simulator.digests)
     result = engine.rerun(request)
     assert result.statistics.rejected_scenario_count == 1
     assert "client_failure" in {report.kind for report in result.reports}
-    assert "removed_key" in caplog.text
+    assert "removed_key" in engine.take_observations().rejections[-1]
     statistics = engine.rerun(structs.replace(request, scenarios=(rejected,))).statistics
     assert (statistics.rejected_scenario_count, statistics.scenario_count) == (1, 0)
 

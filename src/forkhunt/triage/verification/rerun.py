@@ -7,6 +7,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.upgrades import list_upgrades
 from forkhunt.model.work import RerunRequest
+from forkhunt.runtimes.interface import StepError
 from forkhunt.simulator.releases import are_all_comparable
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.unit_result import UnitResultBuilder
@@ -56,4 +57,7 @@ def rerun_scenarios(builder: UnitResultBuilder, request: RerunRequest) -> None:
                     builder.add_rerun(*run_with_host_margin(simulator, variant))
                 seen.add(variant)
         except InputError as error:
+            # A rejection is permanent. A task that fails is repeated on another worker.
+            if isinstance(error, StepError) and not error.is_portable:
+                raise
             builder.add_rejection(str(error))
