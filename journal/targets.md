@@ -102,7 +102,7 @@ Each row is the median and range of three alternating runs on one core, against 
 |---|---|---|---|
 | Both clients propose finalized blocks, and recover from crashes | Yes, on 4 nodes: 209 core-seconds, 4.5 GiB | 6793849b | `forkhunt simulate`, with the faults of docs/ethereum.md |
 | 16 nodes with 1,200 validators, and 64 nodes, finalize with equal digests twice | Met: 355 and 320 core-seconds with 2.7 GiB. The 64 nodes had 128 validators: 731 and 683 core-seconds with 5.9 GiB. | About a778284c | A script around `Simulator.run` |
-| A 16-node scenario takes at most 100 core-seconds | **Missed:** 106 and 103, and 105 and 113 with a cached start-up, at a load average over 100. It was 162 and 170. | aecee710 and a later commit | `benchmarks/ethereum_costs.py` |
+| A 16-node scenario takes at most 100 core-seconds | **Narrowly missed:** 99.9 and 113 with a shared start-up, and 103 and 120 without, at a load average of 50 to 150. It was 162 and 170. | Just before 0d0cf9c6 | `benchmarks/ethereum_costs.py` |
 | A 4-node minimization takes at most 4 minutes | Met for four reports: 57 to 93 core-seconds, in the campaigns of two planted bugs. Three had their first run cached. No divergence was minimized. | 03fa00af, aecee710 | `forkhunt run` |
 | A planted bug goes from a campaign to `fixed` in 2 core-hours | **Partly.** A bug of Prysm went from a blocking report that named it to `clean` in 2,500 core-seconds and 38 minutes on two shared cores. Its fix was `inconclusive`, and needed a closure. No divergence was confirmed. | aecee710 | The commands of docs/ethereum.md, with `--scenarios 4` |
 | A finding replays 100 of 100 times | Met for that report's minimized form, in two processes of 50 with one digest: 1,270 core-seconds. Not run for a divergence. | aecee710 | `forkhunt replay --minimized --repeat 50` |

@@ -68,8 +68,9 @@ description that raises `limits.startup_seconds` now always shares them.
 
 A second run of 16 nodes, with a partition in slot 0, took 105 core-seconds against 106 for the first. Young's interval saves a node rarely while no run has
 branched, so often no snapshot had its start-up. A node with a costly start-up is now saved before its first message, and its later snapshots do not evict that one.
-With 3 nodes, the second run then restored 3 nodes instead of 2, and took 21.9 core-seconds instead of 23.6. With 16 nodes it took 113, against 103 for the
-first, so **the target is still missed**. The host's load varied by more than the start-up's share of a fifth, and the cause was not found.
+With 3 nodes, the second run then restored 3 nodes instead of 2, and took 21.9 core-seconds instead of 23.6. With 16 nodes it took 113 and 99.9, against 103 and 120 for the
+first, so **the target is still missed**. The host's load varied by more than the start-up's share of a fifth. The last of those runs restored all 16 nodes, but repeated
+46% of its cached work, from the first message to slot 0. It also made 31 further snapshots.
 
 ## The test of a fix
 
