@@ -19,7 +19,7 @@ dashboard only lay them out. The actions are fixed texts without any description
 | Fold every linked report | A wrong link would hide a team's only line. A reason folds only under one with the same owner. |
 | Steps that say `campaign start FILE` | The operator who retries another campaign's tasks has no such file. `campaign start` now takes an id. |
 
-`tests/web/test_next_steps.py` creates 25 situations for the 15 codes. In each it reads the command from the page, runs it, and checks that the reason is gone.
+`tests/web/test_next_steps.py` creates 25 situations for the 17 codes. In each it reads the command from the page, runs it, and checks that the reason is gone.
 Where the step is to fix a bug, it checks the exported bundle, and ends the reason with the offered waiver. Another test fails if the gate gets a code without a case.
 
 ## Names and revisions
