@@ -62,13 +62,18 @@ def _find_patched_functions(patch: Path) -> set[str]:
     return functions
 
 
+def get_set_directory(name: str) -> Path:
+    """Return the directory of the bundled set `name`, or else the path `name`."""
+    return _DIRECTORIES.get(name, Path(name).absolute())
+
+
 def load_bug_set(name: str, seed: int) -> BugSet:
     """Return the set `name`, which is one of SET_NAMES or a directory. `seed` selects the bugs of a draw."""
     if size := _DRAW_SIZES.get(name):
         random = Random(f"{name} {seed}")
         source = load_bug_set(random.choice(_DRAW_SOURCES), seed)
         return BugSet(name, source.protocol, sorted(random.sample(source.bugs, size)), _DRAW_CPU_SHARE)
-    directory = _DIRECTORIES.get(name, Path(name).absolute())
+    directory = get_set_directory(name)
     index_path = directory / "index.json"
     index = json.loads(index_path.read_text()) if index_path.exists() else []
     listed = {entry["name"]: entry["functions"] for entry in index}

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct
 
+from benchmarks.score.bug_sets import get_set_directory
 from benchmarks.score.real.trial import POLL_INTERVAL_S, TrialSettings, measure_cpu_seconds, start_campaign
 from benchmarks.score.settings import add_search_settings
 from forkhunt.builder.build import build_clients
@@ -83,8 +84,8 @@ class PlantedTrial(Struct):
 
 
 def find_planted_bugs(set_name: str) -> list[PlantedBug]:
-    """Return the bugs in the directory `set_name`. Any other kind of set has none."""
-    clients, paths = load_recipe(_PROTOCOL).clients, Path(set_name).absolute().glob("*/*.patch")
+    """Return the bugs of the set or directory `set_name`. Any other kind of set has none."""
+    clients, paths = load_recipe(_PROTOCOL).clients, get_set_directory(set_name).glob("*/*.patch")
     return [PlantedBug(path) for path in sorted(paths) if path.stem in clients]
 
 

@@ -5,11 +5,10 @@ from typing import Final, Literal, NamedTuple, get_args
 
 import msgspec
 
-from benchmarks.mutants.languages import REPOSITORY_ROOT
+from benchmarks.score.bug_sets import get_set_directory
 from forkhunt.builder.build import build_clients
 
 REAL_SET_NAME: Final = "real"
-REAL_SET_DIRECTORY: Final = REPOSITORY_ROOT / "benchmarks/bug_sets" / REAL_SET_NAME
 
 Kind = Literal["fork", "failure"]
 # "patched" is the affected release with the fix of one bug.
@@ -44,21 +43,26 @@ class RealBug(NamedTuple):
         return builds_directory / self.name / role / "campaign.toml"
 
     def build_releases(self, builds_directory: Path) -> None:
-        """Build each role as a user does, with the bundled description."""
+        """Build each role as a user does, with the bundled description.
+
+        ZooKeeper takes no patch. A bug without `fix.patch` has the fixed release as its "patched" build.
+        """
+        patch = self.directory / "fix.patch"
         for role in get_args(Role):
+            is_patched = role == "patched" and patch.exists()
             build_clients(
                 self.get_campaign_path(builds_directory, role).parent,
                 protocol=self.details.protocol,
                 runtime="native",
-                releases=[self.details.fixed if role == "fixed" else self.details.affected],
-                patches=[self.directory / "fix.patch"] * (role == "patched"),
+                releases=[self.details.affected if role == "affected" or is_patched else self.details.fixed],
+                patches=[patch] * is_patched,
             )
 
 
 def find_real_bugs(set_name: str) -> list[RealBug]:
-    """Return the bugs of the set `real`, or of the directory `set_name`. A planted set has none."""
-    directory = REAL_SET_DIRECTORY if set_name == REAL_SET_NAME else Path(set_name).absolute()
+    """Return the bugs of the set or directory `set_name`. A planted set has none."""
     return [
         RealBug(path.parent, msgspec.toml.decode(path.read_bytes(), type=BugFile))
-        for path in sorted(directory.glob("*/bug.toml"))
+        for path in sorted(get_set_directory(set_name).glob("*/bug.toml"))
+        if not path.with_name("bug.patch").exists()
     ]
