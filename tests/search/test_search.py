@@ -95,10 +95,7 @@ def test_unit_is_independent_of_hash_seed_and_earlier_units(
     [
         ("quorum-two-f-plus-one", 8, 8, 2, 1),
         ("second-vote-after-restart", 4, 48, 1, 6),
-        pytest.param(
-            *("second-vote-after-restart", 4, 4, 1, 1),
-            marks=pytest.mark.xfail(strict=True, reason="both strategies have one hit in 4 units"),
-        ),
+        ("second-vote-after-restart", 4, 4, 1, 1),
     ],
 )
 def test_feedback_finds_a_masked_bug_more_often_and_its_hits_replay(
