@@ -45,3 +45,13 @@ without triage. At 7bba2ea2, with seed 1, it gave these core-seconds to the firs
 | etcd 17780 | No write between a deletion and the end of its compaction. `submit` writes every 600 ms, and a compaction of one key at a time takes about as long. A scenario cannot switch `submit` off. |
 | NATS 6459 | By the code, a stop during a catch-up that follows a restart, and then no further message until that replica leads. A gap alone reads as a removed message. |
 | NATS 6944, 7424 | Three outages, each within a window of a few messages. Estimated at 1 in 1,000 rotations for 6944. |
+
+## The score
+
+[docs/benchmarks.md](../../docs/benchmarks.md#real-bugs) has the trials on 1950495f. Triage decided them: the four missed bugs had 15 to 315 scenarios, and replays of other bugs took most of the rest.
+Rotations and cycles make an original form last 8 to 15 simulated seconds, and it is replayed 100 times. Keeping only the minimized form, as for Ethereum, was not tried.
+
+Cycles also exposed two gaps in triage, which d9561e12 closed:
+
+- The test of a self-disagreement removed the crashes, so the requests after a restart were never sent. etcd 18667 needs no fault, and became a finding at 913 core-seconds. It is now a report at 282.
+- The minimizer could not remove an earlier cycle, since the later rules count restarts.
