@@ -9,6 +9,9 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
+
 MODEL_DIRECTORY = Path(__file__).parents[1] / "models"
 MEMORY_LIMIT_MIB = 2048
 

@@ -3,10 +3,14 @@
 from pathlib import Path
 from random import Random
 
+import pytest
 from msgspec import structs
 
 from forkhunt.model.scenario import SCENARIO_VERSION, Scenario, Submit
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
+
+pytestmark = pytest.mark.slow
+
 
 PATCH = Path(__file__).parents[2] / "benchmarks/bug_sets/b/rust-catch-up-batch-stale-validators/bug.patch"
 CLUSTER = Scenario(

@@ -11,6 +11,9 @@ from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.protocols.bft import schedule, tuning
 from forkhunt.protocols.bft.interface import ProposerChoice
 
+pytestmark = pytest.mark.slow
+
+
 PROTOCOL = load_protocol("nerova")
 CLUSTER = Scenario(
     version=1,

@@ -16,6 +16,9 @@ from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
+
 REPOSITORY = Path(__file__).parents[2]
 SOURCE_NAME = "clients/go/cmd/wasm/main.go"
 

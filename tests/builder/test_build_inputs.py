@@ -6,6 +6,8 @@ from forkhunt.builder import build
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def private_cache(tmp_path, monkeypatch, clean_builds):

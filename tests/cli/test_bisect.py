@@ -8,6 +8,9 @@ import pytest
 from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign
 
+pytestmark = pytest.mark.slow
+
+
 # The bug needs a block whose timestamp is a multiple of 8, which one timing in eight gives.
 BUG = """\
 --- a/clients/c/core/chain.c

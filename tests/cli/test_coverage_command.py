@@ -13,6 +13,9 @@ from forkhunt.cluster.api import CoverageSummary
 from forkhunt.model.coverage import CodeSet
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
+
 REPOSITORY = Path(__file__).parents[2]
 
 

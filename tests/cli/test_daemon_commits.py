@@ -7,6 +7,9 @@ import pytest
 
 from forkhunt.cli.main import run_command
 
+pytestmark = pytest.mark.slow
+
+
 SOURCE = """
 #include <stdio.h>
 #include <stdlib.h>

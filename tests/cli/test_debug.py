@@ -15,6 +15,9 @@ from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign
 from forkhunt.files.native.archive import pack_executable
 
+pytestmark = pytest.mark.slow
+
+
 SOURCES = Path(__file__).with_name("debugged")
 # C and Rust are position-independent, and dynamically linked.
 COMMANDS = {
@@ -170,7 +173,6 @@ def test_at_selects_the_instance_after_a_restart(create_bundle):
     assert re.search(r"Node 1 is at 35\d ms", after)
 
 
-@pytest.mark.slow
 def test_webassembly_finding_continues_on_the_native_build(build_clients, tmp_path, capsys):
     name, bundle = "lock-round-zero", str(tmp_path / "bundle")
     arguments = (

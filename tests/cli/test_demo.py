@@ -1,11 +1,15 @@
 import json
 
+import pytest
 from msgspec import structs
 
 from forkhunt.builder.patches import select_bugs
 from forkhunt.builder.recipes import Demo, load_recipe
 from forkhunt.cli import demo
 from forkhunt.cli.main import run_command
+
+pytestmark = pytest.mark.slow
+
 
 RECIPE = load_recipe("nerova")
 

@@ -25,6 +25,9 @@ from forkhunt.protocols.bft.monitor.monitor import MonitorOptions
 from forkhunt.protocols.nerova.plugin import Nerova
 from forkhunt.triage.replay.opened_bundle import open_bundle
 
+pytestmark = pytest.mark.slow
+
+
 STORED_BUNDLES = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1"
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 SLOW_MESSAGES_PATCH = Path(__file__).parents[1] / "triage" / "patches" / "slow-messages.patch"

@@ -17,6 +17,9 @@ from forkhunt.model.scenario import Match
 from forkhunt.triage.detection.reports import create_identity, create_report, identify_violation
 from forkhunt.triage.replay.opened_bundle import open_bundle
 
+pytestmark = pytest.mark.slow
+
+
 BUG = "finalize-on-prevote-quorum"
 WITNESS = load_scenario(CLIENTS_DIRECTORY / "bugs" / BUG / "witness.toml")
 

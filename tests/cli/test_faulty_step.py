@@ -15,6 +15,9 @@ from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario import Drop, Match, Scenario
 from forkhunt.triage.detection.reports import create_identity, create_report, identify_violation
 
+pytestmark = pytest.mark.slow
+
+
 INPUTS = Path(__file__).with_name("faulty_steps")
 BUGS = (
     *("catch-up-tip-unchecked", "certificate-repeated-signer", "closed-account-revived", "expiry-signed"),

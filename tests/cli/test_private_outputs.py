@@ -4,7 +4,12 @@ import os
 import stat
 from pathlib import Path
 
+import pytest
+
 from forkhunt.cli.main import run_command
+
+pytestmark = pytest.mark.slow
+
 
 WITNESS = Path(__file__).parents[2] / "clients/bugs/lock-round-zero/witness.toml"
 

@@ -9,6 +9,8 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def run(capsys):

@@ -25,6 +25,9 @@ from forkhunt.model.errors import UnavailableError
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, SearchOptions, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 BUILD_PATH = f"/v1/builds/{'0' * 64}"
 ADMIN_REQUESTS = [
     ("POST", "/v1/campaigns"),

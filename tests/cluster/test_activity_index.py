@@ -21,6 +21,9 @@ from forkhunt.model.campaign import GateOptions
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, Confirmation, ExploreResult
 
+pytestmark = pytest.mark.slow
+
+
 STEP_COUNT = 300
 
 

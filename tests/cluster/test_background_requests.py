@@ -13,6 +13,9 @@ from forkhunt.cluster.storage import server as storage_server
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.worker import link
 
+pytestmark = pytest.mark.slow
+
+
 FAULTS = {"rejection": 413, "full disk": 507, "invalid reply": 200}
 
 

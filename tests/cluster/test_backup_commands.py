@@ -35,6 +35,9 @@ from forkhunt.cluster.storage.node import StorageNode
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 STORED_BACKUP = Path(__file__).parent / "fixtures/version-1"

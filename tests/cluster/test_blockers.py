@@ -16,6 +16,9 @@ from forkhunt.model.evidence import Evidence, Intervention
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 CAUSE = structs.replace(
     create_cause("shared"),
     evidence=Evidence("builds", "alpha", "consensus", (Intervention("alpha", (7,), 0),)),

@@ -18,6 +18,9 @@ from forkhunt.model.evidence import Evidence, Intervention
 from forkhunt.model.finding import Cause, KnownReport, Report
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 FAILURE = Report("client_failure", "key", "alpha", "a trap\n  at main", b"scenario")
 
 

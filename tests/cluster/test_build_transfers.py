@@ -10,6 +10,9 @@ from cluster_harness import STORAGE_NODES, ThreadCluster, wait_until
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
+
 # More than the sockets' buffers hold, so that a transfer blocks when its worker does not read.
 CONTENT = bytes(32 << 20)
 PATH = f"/v1/builds/{hashlib.sha256(CONTENT).hexdigest()}"

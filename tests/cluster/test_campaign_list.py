@@ -8,6 +8,9 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.gate import gate
 from forkhunt.cluster.coordinator.replication.log import ReplicatedLog
 
+pytestmark = pytest.mark.slow
+
+
 CAMPAIGN_COUNT = 5
 
 

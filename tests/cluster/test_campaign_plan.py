@@ -28,6 +28,8 @@ from forkhunt.model.campaign import GateOptions
 from forkhunt.model.errors import InputError
 from forkhunt.model.work import ExploreResult, SearchOptions
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(
     ("limit", "expected"),

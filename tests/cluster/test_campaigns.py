@@ -12,6 +12,8 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.replication.builds import BuildCache
 from forkhunt.model.campaign import GateOptions
 
+pytestmark = pytest.mark.slow
+
 
 def run_campaign(cluster: ThreadCluster, behavior: Behavior, **options: object) -> api.CampaignStatus:
     if "worker-0" not in cluster.nodes:

@@ -10,6 +10,9 @@ from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.work import DuplicateHits, ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 PASSED = ExploreResult(fake_engine.create_statistics(1))
 FIXED = tasks.Rechecked(fake_engine.create_fix())
 TASK_CPU_S = 3.0

@@ -10,6 +10,8 @@ from msgspec import msgpack, structs
 from forkhunt.cluster import check_records, records
 from forkhunt.cluster.coordinator.state.checks import CheckTable, apply_check_record
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(("worker_count", "executor_count"), [(1, 1), (40, 1), (10, 64)])
 def test_check_uses_its_budget_on_few_workers(worker_count, executor_count):

@@ -9,6 +9,8 @@ from urllib3.util import connection
 from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
 
 def test_client_reuses_its_connection_until_the_coordinator_restarts(
     cluster: ThreadCluster, monkeypatch: pytest.MonkeyPatch

@@ -14,6 +14,9 @@ from forkhunt.cluster.admin.hedging import HedgedCaller
 from forkhunt.cluster.transport.pool import MAX_IDLE_CONNECTIONS, ConnectionPool
 from forkhunt.model.errors import UnavailableError
 
+pytestmark = pytest.mark.slow
+
+
 HEDGE_DELAY_S = 0.01
 REQUEST_COUNT = 6 * MAX_IDLE_CONNECTIONS
 

@@ -19,6 +19,9 @@ from forkhunt.model.fixes import FixReason, FixReasonCode
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 TRAP = Report("client_failure", "alpha", "alpha", "a trap", b"scenario")
 SAME_SYMPTOM = FixReason("same_symptom", fields=(("kind", "client_failure"), ("seed", 424242)))
 

@@ -31,6 +31,9 @@ from forkhunt.model.finding import Report
 from forkhunt.model.fixes import CodeChange
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 BUGS = {"finding": {"witnesses": {"fork": "bug"}}, "report": {"traps": ("trap",)}}
 NO_EVIDENCE = {"lacks_evidence": True}
 

@@ -9,6 +9,8 @@ from forkhunt.cli import run
 from forkhunt.cli.main import run_command
 from forkhunt.cluster.admin.text import format_progress
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("has_result", [False, True])
 def test_unchanged_progress_is_printed_once_and_a_slow_start_is_explained(cluster, capsys, has_result):

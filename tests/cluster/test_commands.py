@@ -28,6 +28,9 @@ from forkhunt.files.bundle import read_bundle
 from forkhunt.files.loading import load_campaign
 from forkhunt.model.work import Statistics, Strategy
 
+pytestmark = pytest.mark.slow
+
+
 ENGINE_OPTIONS = ["--jobs", "2", "--engine", fake_engine.FACTORY]
 
 

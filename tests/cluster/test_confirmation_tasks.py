@@ -14,6 +14,8 @@ from forkhunt.cluster.api import BuildReference, BuildSet
 from forkhunt.cluster.coordinator.state.findings import count_confirmations
 from forkhunt.model.work import Analysis, Confirmation, ExploreResult
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(
     ("event_count", "task_count", "is_reproduced"),

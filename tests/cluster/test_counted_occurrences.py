@@ -19,6 +19,9 @@ from forkhunt.model.campaign import GateOptions
 from forkhunt.model.finding import Cause
 from forkhunt.model.work import Analysis, ExploreResult, Observations, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 SCENARIO_COUNT = 300
 
 

@@ -3,6 +3,7 @@
 import itertools
 import json
 
+import pytest
 from cluster_harness import ScriptedWorker
 from fake_engine import COVERAGE
 
@@ -13,6 +14,8 @@ from forkhunt.cluster.coordinator.state.coverage import apply_coverage
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.coverage import BuildCoverage, CodeSet
 from forkhunt.model.work import ExploreResult, Statistics
+
+pytestmark = pytest.mark.slow
 
 
 def create_coverage(*lines, clients=("alpha",)):

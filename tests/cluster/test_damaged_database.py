@@ -12,6 +12,9 @@ from storage_harness import DirectCluster, flip_bits, read_stored_entries
 from forkhunt.cluster.storage import database, log_store, node
 from forkhunt.cluster.streams import Entry
 
+pytestmark = pytest.mark.slow
+
+
 PAGE_SIZE = 4096
 INDEX_PAGE_TYPES = (2, 10)
 TABLE_PAGE_TYPES = (5, 13)

@@ -14,6 +14,8 @@ from forkhunt.cluster.records import DecisionMade
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
 
 def apply_in_every_order(*concurrent):
     states = []

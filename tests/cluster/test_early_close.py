@@ -18,6 +18,9 @@ from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.work import ExploreResult
 
+pytestmark = pytest.mark.slow
+
+
 # From create_short_campaigns.py.
 FIXTURE = Path(__file__).with_name("fixtures") / "short-campaigns.zst"
 PASSED = tasks.Explored(ExploreResult(fake_engine.create_statistics(32)))

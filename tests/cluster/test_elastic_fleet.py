@@ -25,6 +25,8 @@ from forkhunt.cluster.worker import builds
 from forkhunt.model.errors import InputError
 from forkhunt.model.work import ExploreResult
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("worker_counts", [[4], [60], [60, 12], [4, 60, 2, 20]])
 def test_core_hours_do_not_depend_on_the_fleet(worker_counts):

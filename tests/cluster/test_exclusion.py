@@ -20,6 +20,9 @@ from forkhunt.cluster.storage.log_store import DATABASE_NAME
 from forkhunt.cluster.storage.messages import PullRequest
 from forkhunt.cluster.streams import Entry
 
+pytestmark = pytest.mark.slow
+
+
 ENTRIES = [Entry(7, index, b"entry %d" % index) for index in range(3)]
 DIGEST = hashlib.sha256(b"build").hexdigest()
 

@@ -13,6 +13,9 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.model.work import ExploreResult, Observations, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 HOST = "machine"
 
 

@@ -20,6 +20,8 @@ from forkhunt.cluster.storage.messages import ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import UnavailableError
 
+pytestmark = pytest.mark.slow
+
 
 def test_any_single_node_can_pause_or_die(cluster, worker):
     campaign = worker.save_finding("bug")

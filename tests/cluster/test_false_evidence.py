@@ -13,6 +13,9 @@ from test_reruns import PASSED
 from forkhunt.cluster import api, tasks
 from forkhunt.model.fixes import FixReason
 
+pytestmark = pytest.mark.slow
+
+
 UNREPRODUCED = FixReason("unreproduced")
 
 

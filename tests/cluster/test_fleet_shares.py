@@ -18,6 +18,9 @@ from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 PASSED = tasks.Explored(ExploreResult(fake_engine.create_statistics(1)))
 OUTCOMES = {
     "analyze": tasks.Analyzed(Analysis(fake_engine.create_cause("bug"))),

@@ -12,6 +12,9 @@ from cluster_harness import TIMEOUT_S, wait_until
 from fake_engine import Behavior
 from test_commands import ENGINE_OPTIONS, write_campaign
 
+pytestmark = pytest.mark.slow
+
+
 # Python imports this in every node. It needs no privilege: one directory refuses builds and database pages.
 SITE_CUSTOMIZATION = """
 import errno, os, sqlite3

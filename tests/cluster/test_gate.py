@@ -21,6 +21,8 @@ from forkhunt.model.work import (
     Statistics,
 )
 
+pytestmark = pytest.mark.slow
+
 
 def decide(cluster: ThreadCluster, action: str, subject: str, target: str | None = None) -> api.Decision:
     request = api.DecisionRequest(f"{action}-{subject}"[:64], action, subject, "a reason", target)

@@ -18,6 +18,9 @@ from forkhunt.cluster.api import Verdict
 from forkhunt.model.campaign import GateOptions
 from forkhunt.model.work import SearchOptions
 
+pytestmark = pytest.mark.slow
+
+
 CLEAN_REPORT = GateReport(Verdict(verdict="clean"))
 EARLIER_REPORTS = format_junit(CLEAN_REPORT), format_markdown(CLEAN_REPORT)
 

@@ -15,6 +15,8 @@ from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
 
 def create_cause(signature, *switches, isolation=0):
     interventions = tuple(Intervention("alpha", (switch,), 0) for switch in switches)

@@ -21,6 +21,9 @@ from forkhunt.model.evidence import CauseLocation, Evidence, Intervention
 from forkhunt.model.finding import Report
 from forkhunt.model.work import Analysis, ExploreResult
 
+pytestmark = pytest.mark.slow
+
+
 SECRET = "secret_function"
 LOCATIONS = (
     CauseLocation("alpha", SECRET, "secret.c", 196, "high"),

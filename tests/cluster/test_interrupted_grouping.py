@@ -1,12 +1,15 @@
 """The merges of a saved finding survive the coordinator that saved it."""
 
 import fake_engine
+import pytest
 from cluster_harness import ScriptedWorker
 from test_grouping import create_cause
 
 from forkhunt.cluster import tasks
 from forkhunt.cluster.coordinator.gate import grouping
 from forkhunt.model.work import Analysis
+
+pytestmark = pytest.mark.slow
 
 
 def test_next_scheduler_merges_the_findings_that_a_failed_coordinator_saved(cluster, worker, monkeypatch):

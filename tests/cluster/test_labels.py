@@ -20,6 +20,9 @@ from forkhunt.files.bundle import read_bundle
 from forkhunt.model.campaign import Labels
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
+
 LABELS = Labels("v2.1 | rc1", {"alpha": "4f2a91c"})
 BUGGY = Behavior(bugs={"bug": 1})
 

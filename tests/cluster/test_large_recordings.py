@@ -15,6 +15,8 @@ from forkhunt.files import recordings
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
 
 def delete_parts(encoded):
     for digest in recordings.find_part_digests(encoded):

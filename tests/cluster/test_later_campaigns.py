@@ -11,6 +11,8 @@ from forkhunt.cluster import tasks
 from forkhunt.cluster.batches import create_hit_batches
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
 
 def submit_hit(cluster, unit, scenario: bytes) -> None:
     batches = create_hit_batches([scenario])

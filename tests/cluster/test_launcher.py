@@ -11,6 +11,9 @@ from forkhunt.cluster.admin import launcher
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.host import disk
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 

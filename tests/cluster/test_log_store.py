@@ -13,6 +13,8 @@ from forkhunt.cluster.storage.messages import PAGE_SIZE
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
 
 def test_only_a_contiguous_prefix_is_stored_and_never_overwritten(tmp_path):
     with closing(LogStore(tmp_path)) as store:

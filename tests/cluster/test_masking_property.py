@@ -17,6 +17,9 @@ from forkhunt.cluster import api, records
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.worker.executor import derive_seed
 
+pytestmark = pytest.mark.slow
+
+
 FREQUENT_BUGS = (
     Behavior(bugs={"frequent": 1}),
     Behavior(constant_report="client_failure"),

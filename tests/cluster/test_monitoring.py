@@ -22,6 +22,8 @@ from forkhunt.cluster.transport.pool import ConnectionPool
 from forkhunt.cluster.worker.agent import serve_worker
 from forkhunt.cluster.worker.pool import ExecutorPool
 
+pytestmark = pytest.mark.slow
+
 
 def parse_samples(content: bytes) -> dict[tuple[str, ...], float]:
     """Return the values by metric name, without its prefix, and label values."""

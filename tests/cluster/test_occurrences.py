@@ -19,6 +19,8 @@ from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.work import Analysis, Confirmation
 
+pytestmark = pytest.mark.slow
+
 
 def query_groups(cluster, campaign):
     content = cluster.send_request("coordinator-1", "reader", "GET", f"/v1/campaigns/{campaign}/findings")

@@ -22,6 +22,9 @@ from forkhunt.model.work import (
     Statistics,
 )
 
+pytestmark = pytest.mark.slow
+
+
 SIZE_LIMIT = 10_000
 SCENARIOS = tuple(Random(seed).randbytes(SIZE_LIMIT // 2) for seed in range(12))
 CANDIDATES = tuple(fake_engine.create_reproduction(scenario, "bug") for scenario in SCENARIOS[:4])

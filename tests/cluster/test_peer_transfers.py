@@ -24,6 +24,9 @@ from forkhunt.cluster.worker import builds as worker_builds
 from forkhunt.cluster.worker.link import open_link
 from forkhunt.model.build import Build
 
+pytestmark = pytest.mark.slow
+
+
 CONTENT = b"\0asm." * 100_000
 DIGEST = hashlib.sha256(CONTENT).hexdigest()
 PATH = f"/v1/builds/{DIGEST}"

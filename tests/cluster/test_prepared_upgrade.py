@@ -11,6 +11,8 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.http import server
 from forkhunt.cluster.coordinator.replication import checkpoint, preparation
 
+pytestmark = pytest.mark.slow
+
 
 def prepare_coordinator(cluster, directory_name="coordinator-0"):
     options = "--cluster", cluster.directory, "--data-dir", cluster.directory / directory_name

@@ -32,6 +32,9 @@ from forkhunt.cluster.streams import Entry, covers_lengths
 from forkhunt.cluster.transport.blobs import BlobStore
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
+
 OLD, BUGGY = Behavior("old"), Behavior(bugs={"bug": 2})
 
 

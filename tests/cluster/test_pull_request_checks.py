@@ -27,6 +27,9 @@ from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.bundle import read_bundle
 from forkhunt.model.work import Analysis, ExploreResult, Observations, SharedHit
 
+pytestmark = pytest.mark.slow
+
+
 # A unit of the fake engine takes about a millisecond.
 BUDGET_S = 0.02
 FREQUENT_BUG = Behavior("frequent", bugs={"new": 5})

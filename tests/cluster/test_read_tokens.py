@@ -24,6 +24,9 @@ from forkhunt.cluster.transport.certificates import renew_certificate
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.model.errors import InputError
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 

@@ -16,6 +16,8 @@ from forkhunt.cluster.coordinator.state.reducer import apply_record
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.cluster.records import DecisionMade
 
+pytestmark = pytest.mark.slow
+
 
 def test_hedged_copies_of_a_decision_are_equal(
     cluster: ThreadCluster, worker: ScriptedWorker, monkeypatch: pytest.MonkeyPatch

@@ -16,6 +16,8 @@ from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport import peers
 from forkhunt.model.errors import UnavailableError
 
+pytestmark = pytest.mark.slow
+
 
 def test_late_copy_of_a_start_request_does_not_resume_the_campaign(cluster, worker, tmp_path):
     cluster.admin.stop_campaign(cluster.start_campaign())  # Uploads the builds.

@@ -14,6 +14,8 @@ from forkhunt.model.evidence import BrokenRule
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
 
 def connect_reader(cluster, client):
     issue_certificate(cluster.directory / "tls", "team", "reader", client)

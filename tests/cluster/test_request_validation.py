@@ -12,6 +12,9 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import SearchOptions
 
+pytestmark = pytest.mark.slow
+
+
 SCENARIO = Scenario(version=1, protocol="nerova", clients=("alpha", "beta"), stakes=(1, 1))
 
 

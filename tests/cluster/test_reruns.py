@@ -23,6 +23,9 @@ from forkhunt.cluster.worker import agent
 from forkhunt.cluster.worker.executor import derive_seed
 from forkhunt.model.work import Analysis, DuplicateHits, ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 FIXED = tasks.Rechecked(fake_engine.create_fix())
 PASSED = tasks.Explored(ExploreResult(Statistics()))
 

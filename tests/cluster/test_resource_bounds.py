@@ -19,6 +19,8 @@ from forkhunt.cluster.worker.jobs import Job
 from forkhunt.model.build import Build
 from forkhunt.model.work import Analysis, AuditSample, ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def polls(monkeypatch):

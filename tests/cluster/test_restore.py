@@ -38,6 +38,9 @@ from forkhunt.model.work import (
     Statistics,
 )
 
+pytestmark = pytest.mark.slow
+
+
 LOST_STREAM = 7
 LOST_ENTRY = Entry(LOST_STREAM, 0, encode_entry(records.Payload(b""), {}))
 

@@ -18,6 +18,8 @@ from forkhunt.cluster.coordinator.replication import checkpoint
 from forkhunt.cluster.coordinator.state import retirement
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
 
 def retire_release(cluster: MemoryCluster, release: int) -> None:
     builds = cluster.state.builds[create_spec(release).build_set.get_id()]

@@ -9,6 +9,8 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster.transport.certificates import create_certificates
 from forkhunt.model.errors import UnavailableError
 
+pytestmark = pytest.mark.slow
+
 
 def run_cluster_command(cluster, *arguments: str) -> int:
     return run_command(["cluster", *arguments, "--cluster", str(cluster.directory)])

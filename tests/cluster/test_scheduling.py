@@ -23,6 +23,8 @@ from forkhunt.model.work import (
     Statistics,
 )
 
+pytestmark = pytest.mark.slow
+
 
 def test_one_analysis_of_a_split_runs_first_and_a_backlog_stops_exploration(cluster, worker):
     cluster.start_campaign()

@@ -20,6 +20,9 @@ from forkhunt.cluster.streams import Entry
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
+
 SEGMENT_SIZE = 8 << 10
 RELEASED_STORES = sorted(
     path.parent

@@ -13,6 +13,8 @@ from forkhunt.cluster.coordinator.scheduling import planner
 from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.streams import Entry
 
+pytestmark = pytest.mark.slow
+
 
 def submit_to_second_release(cluster, worker) -> tuple[str, tasks.RerunTask]:
     """Return the `clean` campaign, and the rerun of its scenario on the first release."""

@@ -20,6 +20,8 @@ from forkhunt.cluster.storage.messages import Acknowledgement, ExchangeRequest
 from forkhunt.cluster.streams import Entry
 from forkhunt.model.errors import InputError, UnavailableError
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def disable_repair(monkeypatch):

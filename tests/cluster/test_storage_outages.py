@@ -33,6 +33,8 @@ from forkhunt.cluster.transport import blobs, peers
 from forkhunt.cluster.transport.errors import WriteRefusedError
 from forkhunt.model.errors import UnavailableError
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("number", [errno.ENOSPC, errno.EIO])
 def test_reads_and_backups_continue_while_two_disks_refuse_writes(cluster, tmp_path, monkeypatch, number):

@@ -17,6 +17,9 @@ from forkhunt.cluster.storage import maintenance
 from forkhunt.cluster.transport import blobs
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
+
 DATABASE_PAGE_SIZE = 4096
 TABLE_LEAF_PAGE = 13
 

@@ -19,6 +19,9 @@ from forkhunt.cluster.coordinator.state.seeds import IntervalSet
 from forkhunt.cluster.coordinator.state.state import CoordinatorState
 from forkhunt.model.work import Analysis, Confirmation, ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 SMALL_COUNT = 2 * tuning.MAX_OLD_VISITS
 LARGE_COUNT = 2000
 WORKER = "machine/0"

@@ -15,6 +15,9 @@ from forkhunt.model.evidence import Evidence, Intervention
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 FIXTURES = Path(__file__).parent / "fixtures"
 
 

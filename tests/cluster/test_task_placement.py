@@ -14,6 +14,8 @@ from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.http import server
 from forkhunt.cluster.transport.blobs import BlobStore
 
+pytestmark = pytest.mark.slow
+
 
 def add_confirmations(cluster, worker) -> None:
     cluster.start_campaign(Behavior(salt=1), scenario_limit=4)

@@ -7,10 +7,12 @@ from forkhunt.cli.main import run_command
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.transport.certificates import issue_certificate
 
+pytestmark = pytest.mark.slow
+
+
 URL = "https://tracker.example.org/issues/7?a=1&b=2"
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("kind", BUGS)
 def test_ticket_is_shown_until_it_is_unlinked(cluster, kind, capsys, tmp_path):
     def call_command(*arguments, expected_code=(0, 1, 3)):

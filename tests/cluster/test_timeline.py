@@ -3,11 +3,15 @@
 import random
 
 import msgspec
+import pytest
 from cluster_harness import COORDINATORS
 
 from forkhunt.cluster import api
 from forkhunt.cluster.timeline import MAX_BUCKET_COUNT, Timeline
 from forkhunt.model.work import Statistics
+
+pytestmark = pytest.mark.slow
+
 
 UNIT_COUNT = 2000
 

@@ -17,6 +17,9 @@ from forkhunt.model.evidence import Evidence, Intervention
 from forkhunt.model.finding import Cause, Report
 from forkhunt.model.work import ExploreResult, Observations, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 GATE = GateOptions(blocking_reports=("lag",))
 EVIDENCE_KINDS = ("switches", "backtrace", "none", "blocking_reports", "code_path", "native")
 

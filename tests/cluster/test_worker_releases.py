@@ -10,6 +10,8 @@ from forkhunt.cluster import tasks
 from forkhunt.model.errors import UnavailableError
 from forkhunt.model.work import ExploreResult
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("fields", [{}, {"release": "99.0"}])
 def test_worker_of_another_release_is_refused(cluster, worker, fields):

@@ -3,7 +3,11 @@
 import json
 import shutil
 
+import pytest
+
 from forkhunt.cli.main import run_command
+
+pytestmark = pytest.mark.slow
 
 
 def test_candidate_gets_the_description_of_the_campaign(cluster, tmp_path, capsys):

@@ -1,5 +1,6 @@
 """A change to a daemon description that keeps a stored scenario from reaching its bug is no fix."""
 
+import pytest
 from described_cluster import LOG_PATTERN
 from fix_harness import verify_finding
 
@@ -8,6 +9,8 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.scenario import Submit
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RerunRequest
+
+pytestmark = pytest.mark.slow
 
 
 def test_divergence_of_a_variant_is_found_at_its_new_index(cluster):

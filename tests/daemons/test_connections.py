@@ -16,6 +16,9 @@ from forkhunt.model.scenario import (
     Reset,
 )
 
+pytestmark = pytest.mark.slow
+
+
 AT = Match(height=2, skip=3)
 
 

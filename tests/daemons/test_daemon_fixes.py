@@ -17,6 +17,9 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.runtimes.native.errors import UnsupportedError
 from forkhunt.runtimes.work_clock import WorkBudget
 
+pytestmark = pytest.mark.slow
+
+
 SOURCES = Path(__file__).with_name("fixes")
 LOG_DESCRIPTION = """\
 directories = ["/data"]
@@ -294,7 +297,6 @@ def load_frequent_bug(load_daemons, bug, macros):
     return old, new, [structs.replace(scenario, rules=(Skew(nodes=(0, 1, 2), offset_ms=1),))]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("macros", "evidence"),
     [("", ["same_events"]), ("FREQUENT_BUG FAULT_HEIGHT=40", []), ("HIDDEN_ID_SHIFT=7", [])],
@@ -305,7 +307,6 @@ def test_hits_in_one_of_three_runs_count_if_the_release_follows_the_old_run(load
     assert (result.is_fixed, result.evidence) == (bool(evidence), evidence)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(("run_count", "codes"), [(2, ["work_limit"]), (12, ["weak_evidence"]), (30, [])])
 def test_one_budget_bounds_all_runs(load_daemons, monkeypatch, run_count, codes):
     """With the work of `run_count` runs as the budget, these builds stand for expensive ones."""

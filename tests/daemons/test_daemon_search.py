@@ -21,6 +21,9 @@ from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.protocols.daemon.rounds import plan_rounds
 from forkhunt.simulator.simulator import Simulator, create_simulator
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parents[2] / "benchmarks/patches/daemons"
 EVENTS = f"{LOG_PATTERN}\nlog.events = {{ started = 'file: ', absent = 'no such line' }}"
 

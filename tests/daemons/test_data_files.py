@@ -4,6 +4,8 @@ import zipfile
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
 
 def pack(executable, output, *items):
     options = [word for item in items for word in ("--data", str(item))]

@@ -22,6 +22,9 @@ from forkhunt.triage.detection.reports import is_report_reproduced
 from forkhunt.triage.detection.sink import collect_reports
 from forkhunt.triage.replay.opened_bundle import OpenBundle
 
+pytestmark = pytest.mark.slow
+
+
 QUERY = 'query = { port = 80, path = "/value?height=$height", field = "result.0.value" }'
 SUBMIT = (
     'submit = { port = 80, path = "/submit", body = "$transaction $transaction_hex $transaction_base64" }'

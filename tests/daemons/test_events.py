@@ -10,6 +10,9 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Hold, Match, Reset, Scenario, Skew
 from forkhunt.model.scenario_validation import validate_scenario
 
+pytestmark = pytest.mark.slow
+
+
 EVENTS = LOG_PATTERN + "\n" + r"log.events.final = 'finalized (?P<height>\d+) as (?P<value>\w+)'"
 
 

@@ -19,6 +19,9 @@ from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 from forkhunt.triage.replay.opened_bundle import OpenBundle, open_bundle
 
+pytestmark = pytest.mark.slow
+
+
 VOTES_AND_EVENTS = rf"""{LOG_PATTERN}
 log.votes = ['voted for (?P<value>\w+) in round (?P<round>\d+)']
 log.events = {{ rare = 'file: node 1 ', common = 'variable: ' }}

@@ -2,6 +2,7 @@
 
 from random import Random
 
+import pytest
 from msgspec import structs
 
 from forkhunt.files.loading import load_campaign
@@ -16,6 +17,9 @@ from forkhunt.model.scenario_validation import validate_scenario
 from forkhunt.model.work import SearchOptions
 from forkhunt.runtimes.descriptions import get_description
 from forkhunt.simulator.simulator import create_simulator
+
+pytestmark = pytest.mark.slow
+
 
 OPTIONS = SearchOptions(node_counts=(3,), node_count_weights=(1,))
 

@@ -21,6 +21,8 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, form
 from forkhunt.model.upgrades import list_fired_upgrades
 from forkhunt.simulator.simulator import create_simulator
 
+pytestmark = pytest.mark.slow
+
 
 class Cluster:
     """A bundled daemon. `run` sets `crashes`, and `logs` to the lines of each node, with their times."""

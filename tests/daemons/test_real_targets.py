@@ -16,6 +16,9 @@ from forkhunt.model.scenario import Crash, Match, Partition, Pause, Reset, Scena
 from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.unit_result import observe_task
 
+pytestmark = pytest.mark.slow
+
+
 GUIDE = (Path(__file__).parents[2] / "docs/daemons.md").read_text()
 FAULTS = (
     Submit(at=Match(height=1), transaction="key=value"),

@@ -20,6 +20,8 @@ from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.triage.detection.self_disagreement import list_faultless_requests
 from forkhunt.triage.detection.sink import collect_reports
 
+pytestmark = pytest.mark.slow
+
 
 def create_generator(store, simulator):
     campaign, _ = load_campaign(store.campaign_path)

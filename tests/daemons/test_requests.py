@@ -17,6 +17,9 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, form
 from forkhunt.model.templates import expand_template
 from forkhunt.protocols.daemon.plugin import DaemonGenesis
 
+pytestmark = pytest.mark.slow
+
+
 ECHO = "echo = { port = 80, path = '/echo/', body = '$past', keys = [] }\n"
 
 

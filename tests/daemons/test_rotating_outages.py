@@ -12,6 +12,8 @@ from forkhunt.model.scenario import Crash, Delay, add_rules
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.scenario_validation import validate_scenario
 
+pytestmark = pytest.mark.slow
+
 
 def get_nodes(rule):
     return rule.at.senders if isinstance(rule, Delay) else rule.nodes

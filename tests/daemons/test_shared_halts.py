@@ -10,6 +10,9 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.model.scenario import Match, Scenario, Skew
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 
+pytestmark = pytest.mark.slow
+
+
 CAMPAIGN = """\
 version = 1
 protocol = "daemon"

@@ -22,6 +22,9 @@ from forkhunt.runtimes.step_cache import SIZE_VARIABLE, StepCache, cache_steps, 
 from forkhunt.runtimes.work_clock import read_clocks, read_work
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
 
+pytestmark = pytest.mark.slow
+
+
 SIZE = 1 << 30
 FILE_OPERATIONS = ("write", "sync", "before_sync")
 

@@ -17,6 +17,9 @@ from forkhunt.model.violation import BLOCK_VALIDITY, NO_HEIGHT, REJECTED_BLOCK, 
 from forkhunt.protocols.ethereum.evidence import read_evidence
 from forkhunt.protocols.ethereum.validity import judge_run
 
+pytestmark = pytest.mark.slow
+
+
 CLIENTS = "prysm", "lodestar"
 judge_blocks = load_protocol("ethereum").judge_blocks
 

@@ -17,6 +17,9 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario, form
 from forkhunt.protocols.nerova.wire import codec, ledger_codec
 from forkhunt.runtimes.wasm.binary import read_function_names
 
+pytestmark = pytest.mark.slow
+
+
 SETTINGS = settings(
     max_examples=300,
     deadline=None,

@@ -34,6 +34,9 @@ from forkhunt.triage.replay.inputs.encoding import decode_inputs, encode_inputs
 from forkhunt.triage.replay.inputs.recording import create_observation, record_inputs
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 
+pytestmark = pytest.mark.slow
+
+
 DIRECTORY = Path(__file__).parent / "bundles" / "simulator-1"
 EXECUTION_BUNDLE, FORK_BUNDLE = (DIRECTORY / f"{name}-format-2.bundle" for name in ("execution", "fork"))
 ENCODE_GENESIS, ENCODE_TRANSACTIONS = Nerova.encode_genesis, Nerova.encode_transactions

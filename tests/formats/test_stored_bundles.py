@@ -11,6 +11,9 @@ import pytest
 from forkhunt.files.bundle import BUNDLE_VERSION, read_bundle
 from forkhunt.simulator.simulator import SIMULATOR_VERSION
 
+pytestmark = pytest.mark.slow
+
+
 DIRECTORY = Path(__file__).parent / "bundles"
 
 

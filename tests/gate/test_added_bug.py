@@ -10,6 +10,9 @@ from random import Random
 import pytest
 from gate_harness import get_patch
 
+pytestmark = pytest.mark.slow
+
+
 EFFECTS = ("VALUE", "TRAP", "HALT")
 OTHER_STAGES = (
     "large_deep",

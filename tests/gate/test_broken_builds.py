@@ -6,6 +6,9 @@ import re
 import pytest
 from gate_harness import INPUTS, call_json_command, run_campaign
 
+pytestmark = pytest.mark.slow
+
+
 CRASH = """[[rules]]
 action = "crash"
 at = {{ height = {}, type = "{}", skip = {} }}

@@ -3,6 +3,9 @@
 import pytest
 from gate_harness import INPUTS, call_command, call_json_command, wait_until
 
+pytestmark = pytest.mark.slow
+
+
 FOUR_NODES = "[search]\nnode_counts = [4]\nnode_count_weights = [1]\n"
 
 

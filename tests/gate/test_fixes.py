@@ -3,6 +3,9 @@
 import pytest
 from gate_harness import call_json_command, get_witness
 
+pytestmark = pytest.mark.slow
+
+
 QUORUM_BUG = "quorum-two-f-plus-one"
 
 
@@ -146,7 +149,6 @@ def test_new_bug_in_the_same_function_does_not_take_over_a_fixed_finding(gate, w
     assert {findings[key]["status"] for key in findings.keys() - old_findings} == {"reproduces"}
 
 
-@pytest.mark.slow
 def test_closure_holds_for_later_releases_until_the_bug_returns(gate, workspace):
     """Two builds of one client give no evidence of a fix, because both can have the bug."""
     faulty, correct = workspace.build_clients("rare-credit"), workspace.build_clients()

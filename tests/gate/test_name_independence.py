@@ -4,6 +4,9 @@ from random import Random
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
+
 NAMES = ("besu", "c", "c-previous", "go", "rust", "teku")
 
 

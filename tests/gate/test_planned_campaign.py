@@ -14,6 +14,9 @@ from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.transport.pool import ConnectionPool
 
+pytestmark = pytest.mark.slow
+
+
 DURATION_S = 12
 
 

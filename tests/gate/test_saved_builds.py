@@ -2,10 +2,14 @@
 
 import shutil
 
+import pytest
 from gate_harness import call_json_command, get_witness, wait_until
 
 from forkhunt.cluster.admin.launcher import LocalCluster
 from forkhunt.model.build import compute_file_digest
+
+pytestmark = pytest.mark.slow
+
 
 PAGE_SIZE = 4096
 TABLE_LEAF = 13

@@ -5,6 +5,9 @@ import tarfile
 import pytest
 from gate_harness import INPUTS, call_json_command
 
+pytestmark = pytest.mark.slow
+
+
 CAMPAIGN = "campaign-6169b04558a94668"
 FINDING = "finding-00e549e7b0c0a943"
 REPORT = "report-4c7f2569670819c9"
@@ -16,7 +19,6 @@ def extract_data_directory(tmp_path, version):
         archive.extractall(tmp_path / "cluster", filter="data")
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("version", ["7df98ba"])
 def test_stored_bundles_replay_and_waivers_cover_the_repeated_rechecks(gate):
     items = [FINDING, "report-0d49dc379f85ae61", "report-929f810623365202"]

@@ -6,6 +6,9 @@ import pytest
 
 from forkhunt.files.bundle import read_bundle
 
+pytestmark = pytest.mark.slow
+
+
 ACCEPTED_AMOUNT, HIDDEN_AMOUNT = 9173, 9183
 
 

@@ -3,6 +3,8 @@
 import pytest
 from gate_harness import INPUTS
 
+pytestmark = pytest.mark.slow
+
 
 def waive_reports(gate, campaign):
     gate.wait_until_settled(campaign)

@@ -18,6 +18,9 @@ from history.local_cluster import LocalCluster
 from history.nodes import wait_until, wait_until_healthy
 from history.releases import BUGS_DIRECTORY
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES_DIRECTORY = Path(__file__).with_name("patches")
 # Too small to find a bug by itself, so only a recheck keeps a patched release from `clean`.
 SMALL_CAMPAIGN = {"scenario_limit": 5, "search": SearchOptions(node_counts=(4,), node_count_weights=(1,))}

@@ -18,6 +18,9 @@ from history.local_run import run_locally
 from history.nodes import TIMEOUT_S, wait_until
 from history.releases import load_releases, write_fake_releases
 
+pytestmark = pytest.mark.slow
+
+
 OPTIONS = LoadOptions(seed=1, queries_per_second=30, release_interval_s=5, scenario_limit=200)
 FAULT_KINDS = (
     "stale_coordinator",

@@ -16,6 +16,9 @@ from benchmarks.mutants.outcomes import Blocker, Outcome, convert_campaign_resul
 from benchmarks.mutants.reporting import get_attribution, list_failures
 from benchmarks.mutants.running import Evaluation
 
+pytestmark = pytest.mark.slow
+
+
 SOURCES = {
     "c": "/* a < b */\nstatic int *compute(int a) {\n  if (a < 7 && a) { a += a; }\n}\n",
     "go": "package p // a < b\nfunc (n *Node) compute(a int) {\n  if a < 7 && b { a += a }\n}\n",

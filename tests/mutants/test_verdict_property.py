@@ -22,6 +22,9 @@ from forkhunt.model.errors import InputError
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import SearchOptions
 
+pytestmark = pytest.mark.slow
+
+
 TRIAGE = Path(__file__).parents[1] / "triage"
 MUTANT_COUNT = int(os.environ.get("FORKHUNT_TEST_MUTANTS", "3"))
 # More than ever fail to compile in a row.

@@ -13,6 +13,8 @@ from forkhunt.runtimes.native import cached_node
 from forkhunt.runtimes.step_cache import StepCache, cache_steps
 from forkhunt.triage.minimize.minimizer import Minimizer
 
+pytestmark = pytest.mark.slow
+
 
 def check_branches(cluster, rule, **fields):
     """Branch from a run with `rule` at several times, each from a snapshot."""

@@ -24,6 +24,9 @@ from forkhunt.model.scenario_validation import validate_scenario
 from forkhunt.model.work import ExploreRequest, FeedbackSources, SearchOptions
 from forkhunt.observers.code_traces import TracingSimulator
 
+pytestmark = pytest.mark.slow
+
+
 OPTIONS = SearchOptions(node_counts=(3,), node_count_weights=(1,), heights=5)
 
 

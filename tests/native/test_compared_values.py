@@ -11,6 +11,9 @@ from forkhunt.runtimes.native.errors import UnsupportedError
 from forkhunt.simulator.oracle import Finalization
 from forkhunt.simulator.summary import _fill_pruned_results
 
+pytestmark = pytest.mark.slow
+
+
 QUERY = 'query = { port = 7000, path = "/$height", field = "result" }'
 
 

@@ -15,6 +15,8 @@ from forkhunt.model import abi
 from forkhunt.runtimes.native import sandbox
 from forkhunt.runtimes.native.errors import SandboxError, UnsupportedError
 
+pytestmark = pytest.mark.slow
+
 
 def get_process_id(probe) -> int:
     return probe.instance._node._running.processes.daemon._sandbox._child.pid

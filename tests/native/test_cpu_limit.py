@@ -16,6 +16,8 @@ from forkhunt.runtimes.interface import HostLimitError
 from forkhunt.runtimes.native import process, sandbox
 from forkhunt.triage.replay.reproduction import create_reproduction
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def slow_down_host(monkeypatch):

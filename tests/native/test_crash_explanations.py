@@ -15,6 +15,9 @@ from forkhunt.runtimes.native.ext4.tree import encode_tree
 from forkhunt.simulator.run import TracedCrash
 from forkhunt.simulator.trace import NodeStart
 
+pytestmark = pytest.mark.slow
+
+
 WEAK = 'crash_model = "weak"\n'
 
 

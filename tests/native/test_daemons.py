@@ -17,6 +17,9 @@ from forkhunt.simulator.simulator import create_simulator
 from forkhunt.triage.attribution.black_box import derive_plain_fork_cause
 from forkhunt.triage.substitution import is_faulty_client
 
+pytestmark = pytest.mark.slow
+
+
 CLIENTS = ("go", "rust", "c")
 PROTOCOL = load_protocol("nerova")
 

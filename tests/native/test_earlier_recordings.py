@@ -15,6 +15,9 @@ from forkhunt.model.revision import Revision
 from forkhunt.triage.replay.inputs.encoding import decode_inputs
 from forkhunt.triage.replay.inputs.revisions import read_revision
 
+pytestmark = pytest.mark.slow
+
+
 BUNDLE_PATH = PROGRAMS.parent / "untyped-values.bundle"
 
 

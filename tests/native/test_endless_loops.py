@@ -22,6 +22,9 @@ from forkhunt.runtimes.interface import ClockSkewError, StepError
 from forkhunt.runtimes.native import process, sandbox
 from forkhunt.triage.detection import stall_attribution
 
+pytestmark = pytest.mark.slow
+
+
 CRASH = Crash(at=Match(time_ms=400), nodes=(1,), down_ms=100)
 SKEW = Skew(at=Match(time_ms=400), nodes=(1,), offset_ms=3_600_000)
 
@@ -103,7 +106,6 @@ def test_error_in_an_experiment_on_a_stall_is_not_taken_for_a_recovery(tmp_path)
         stall_attribution._find_missing_recovery(run.simulator, add_rules(run, CRASH))
 
 
-@pytest.mark.slow
 def test_error_of_a_campaign_names_a_scenario_that_reproduces_it(tmp_path, capsys):
     campaign, data_directory = str(run_daemon(tmp_path, "fork restart").campaign_path), str(tmp_path / "data")
     command = ["run", campaign, "--data-dir", data_directory, "--jobs", "1", "--scenarios", "50", "--details"]
@@ -143,7 +145,6 @@ def test_scenario_of_an_error_that_depends_on_the_host_is_kept_too(tmp_path):
         engine.rerun(RerunRequest((scenario,), run.simulator.digests))
 
 
-@pytest.mark.slow
 def test_later_releases_in_a_cluster_rerun_the_scenario_of_an_error(tmp_path, capsys):
     def run_release(number, scenario_count, *, is_fixed=False):
         (directory := tmp_path / str(number)).mkdir()
@@ -161,7 +162,6 @@ def test_later_releases_in_a_cluster_rerun_the_scenario_of_an_error(tmp_path, ca
     assert run_release(3, 20, is_fixed=True) == (0, {})
 
 
-@pytest.mark.slow
 def test_loop_that_needs_a_large_skew_is_no_work_of_catching_up(tmp_path, monkeypatch):
     monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 5)
     monkeypatch.setattr(process, "STEP_CALL_LIMIT", 5000)

@@ -12,6 +12,9 @@ from ext4_harness import ModelDisk, generate_command, read_model_state
 from forkhunt.runtimes.native.ext4.journal import MAX_DATA_AGE_MS, MAX_METADATA_AGE_MS
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE
 
+pytestmark = pytest.mark.slow
+
+
 OLD, NEW = b"o" * PAGE_SIZE, b"n" * PAGE_SIZE
 RENAME = ("rename", "a", "b")
 

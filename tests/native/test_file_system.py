@@ -11,6 +11,9 @@ from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Match
 from forkhunt.simulator.disk import EMPTY_DISK, crash_disk
 
+pytestmark = pytest.mark.slow
+
+
 INITIAL_FILES = {"/data/config/state": b"old"}
 INITIAL_TREE = {"config/", "config/state 3 old"}
 

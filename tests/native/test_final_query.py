@@ -9,6 +9,9 @@ from forkhunt.cli.main import run_command
 from forkhunt.runtimes.native.lost_heights import LostHeights
 from forkhunt.triage.detection.sink import collect_reports
 
+pytestmark = pytest.mark.slow
+
+
 QUERY = 'query = { port = 7000, path = "/$height", skip = "pruned" }'
 QUERY_WITHOUT_SKIP = 'query = { port = 7000, path = "/$height" }'
 

@@ -16,6 +16,9 @@ from forkhunt.protocols.nerova.wire.daemon import NerovaDaemon
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.simulator.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
+
 PORTS = (7000, 7001)
 SCENARIO = Scenario(
     version=SCENARIO_VERSION, protocol="nerova", clients=("ring",) * 2, stakes=(1, 1), heights=1

@@ -11,6 +11,9 @@ from forkhunt.files.loading import load_campaign
 from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
 
+pytestmark = pytest.mark.slow
+
+
 CAMPAIGN = r"""
 version = 1
 protocol = "daemon"

@@ -16,6 +16,8 @@ from forkhunt.model.errors import InputError
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.native.processor import replace_instructions
 
+pytestmark = pytest.mark.slow
+
 
 def test_packed_dynamic_executable_runs(start_probe, dynamic_probe, tmp_path):
     path = tmp_path / "build"

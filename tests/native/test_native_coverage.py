@@ -19,6 +19,9 @@ from forkhunt.runtimes.work_clock import read_work
 from forkhunt.simulator.publication import listen_to_runs
 from forkhunt.simulator.simulator import create_simulator
 
+pytestmark = pytest.mark.slow
+
+
 HEADER = 'version = 1\nprotocol = "daemon"\n'
 C_SOURCE, GO_SOURCE = PROGRAMS / "covered.c", PROGRAMS / "covered_go" / "main.go"
 COMPILE_C = '"$PYTHON" -m ziglang cc -O1 -g "$SOURCE" -o "$OUTPUT" -target '
@@ -157,7 +160,6 @@ def run_campaign(daemon, directory, capsys, *options):
     return run_command(["coverage", data_directory, *options]), capsys.readouterr()
 
 
-@pytest.mark.slow
 def test_command_lists_the_unexecuted_code_of_selected_files(tmp_path, capsys):
     daemon = CoveredDaemon(tmp_path, build_program(*BUILDS["go-stripped"]))
     status, output = run_campaign(daemon, tmp_path, capsys, "--files", "*/main.go", "--json")
@@ -169,7 +171,6 @@ def test_command_lists_the_unexecuted_code_of_selected_files(tmp_path, capsys):
     assert "no source file matches --files '*.rs'" in capsys.readouterr().err
 
 
-@pytest.mark.slow
 def test_command_says_why_a_build_has_no_coverage(tmp_path, capsys):
     _, output = run_campaign(CoveredDaemon(tmp_path, compile_c(C_SOURCE)), tmp_path, capsys)
     assert "a: no coverage; its executable has no symbols" in output.out

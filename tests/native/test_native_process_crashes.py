@@ -2,7 +2,12 @@
 
 from pathlib import Path
 
+import pytest
+
 from forkhunt.files.loading import load_scenario
+
+pytestmark = pytest.mark.slow
+
 
 INPUTS = Path(__file__).parents[1] / "simulator" / "inputs"
 

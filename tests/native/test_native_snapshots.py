@@ -20,6 +20,8 @@ from forkhunt.runtimes.native.runtime import NativeInstance
 from forkhunt.runtimes.native.snapshots import NodeSnapshot
 from forkhunt.simulator.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
 
 def restore_probe(probe: Probe, snapshot) -> Probe:
     other = copy(probe)

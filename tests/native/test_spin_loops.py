@@ -10,6 +10,8 @@ from program_builds import PROGRAMS, build_program, compile_c
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.native import sandbox, spin_loops, stub
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def run_case(start_probe):

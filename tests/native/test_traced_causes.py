@@ -33,6 +33,9 @@ from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.replay.reproduction import attach_inputs, create_reproduction
 from forkhunt.triage.unit_result import observe_task
 
+pytestmark = pytest.mark.slow
+
+
 NOISE = create_restart(2, time_ms=700), Pause(at=Match(time_ms=100), nodes=(1,), duration_ms=30)
 
 
@@ -51,7 +54,6 @@ def analyze(simulator, hit, *known_causes, **options):
     return LocalEngine(simulator).analyze(candidate, known_causes, **options)
 
 
-@pytest.mark.slow
 def test_finding_of_a_daemon_with_a_slow_start_up_has_only_its_minimized_form(tmp_path):
     simulator = load_simulator(tmp_path, "limits.startup_seconds = 10")
     hit, engine = create_hit(simulator, create_clock_jump(0), *NOISE), LocalEngine(simulator)

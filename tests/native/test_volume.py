@@ -13,6 +13,8 @@ from forkhunt.runtimes.native.outbox import Outbox
 from forkhunt.runtimes.native.weak_volume import WeakVolume
 from forkhunt.simulator.disk import EMPTY_DISK, EMPTY_EXT4_DISK, crash_disk, crash_ext4_disk
 
+pytestmark = pytest.mark.slow
+
 
 def mount_volume(disk, is_ext4):
     outbox = Outbox()

@@ -16,6 +16,9 @@ from forkhunt.observers.deviations import observe_deviations, run_with_shadows
 from forkhunt.protocols.raft.commands import Change
 from forkhunt.protocols.raft.genesis import RaftGenesis
 
+pytestmark = pytest.mark.slow
+
+
 RELEASES = CLIENTS_DIRECTORY / "raft" / "releases"
 
 

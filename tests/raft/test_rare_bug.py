@@ -8,6 +8,9 @@ from fix_harness import verify_report
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 
+pytestmark = pytest.mark.slow
+
+
 PATCH = Path(__file__).with_name("clock-bugs.patch")
 SCENARIO = Scenario(version=1, protocol="raft", heights=6, clients=("go", "rust", "rust"), stakes=(1,) * 3)
 

@@ -9,6 +9,9 @@ from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.files.loading import load_scenario
 from forkhunt.model.scenario_codec import encode_scenario
 
+pytestmark = pytest.mark.slow
+
+
 RELEASES = CLIENTS_DIRECTORY / "raft" / "releases"
 SCENARIO = load_scenario(RELEASES / "removed-leader.toml")
 

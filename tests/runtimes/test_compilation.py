@@ -7,6 +7,9 @@ from contextlib import ExitStack
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
+
 PROCESS_COUNT = 3
 SCRIPT = """
 import sys

@@ -16,6 +16,9 @@ from forkhunt.observers.probing import ProbedSimulator
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.runtimes.wasm.probes import Probes
 
+pytestmark = pytest.mark.slow
+
+
 TESTS = Path(__file__).parents[1]
 PLAIN = Scenario(version=1, protocol="nerova", clients=("go", "c"), stakes=(9, 1))
 MEMORY_ERROR = structs.replace(

@@ -25,6 +25,9 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.triage.replay.reproduction import create_reproduction
 
+pytestmark = pytest.mark.slow
+
+
 ROOT = Path(__file__).parents[2]
 BUNDLE = str(ROOT / "tests/formats/bundles/simulator-1/fork.bundle")
 MAIN = "from forkhunt.cli.main import main; main()"

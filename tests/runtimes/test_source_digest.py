@@ -9,6 +9,9 @@ import pytest
 import forkhunt
 from forkhunt.runtimes import source_digest
 
+pytestmark = pytest.mark.slow
+
+
 ROOT = Path(forkhunt.__file__).parent
 LIST_MODULES = """
 import importlib, sys

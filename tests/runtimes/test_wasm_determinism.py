@@ -11,6 +11,9 @@ import numpy as np
 import pytest
 from wasm_harness import ALL_PROBES, load_file, record_cluster, replay_step, run_command, run_step
 
+pytestmark = pytest.mark.slow
+
+
 CLIENT_NAMES = ["c", "go", "rust"]
 
 

@@ -12,6 +12,9 @@ from forkhunt.files.host import HostError
 from forkhunt.model.errors import InputError
 from forkhunt.runtimes.loader import load_runtime
 
+pytestmark = pytest.mark.slow
+
+
 MEMORY = '(memory (export "memory") 3)'
 INBOX = '(func (export "forkhunt_inbox") (result i32) (i32.const 0))'
 STEP = '(func (export "forkhunt_step") (param i32) (result i64) (i64.const 0))'

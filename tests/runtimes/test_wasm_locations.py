@@ -15,6 +15,9 @@ from forkhunt.runtimes.wasm.locations import Location, load_source_map
 from forkhunt.runtimes.wasm.probes import Probes, load_probe_sites
 from forkhunt.simulator.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
+
 REPOSITORY = Path(__file__).parents[2]
 # By client: a file, the start of a function in it, its short name, and a statement that fails if it runs.
 FUNCTIONS = {

@@ -20,6 +20,9 @@ from forkhunt.runtimes.wasm.binary import Section, encode_integer, encode_module
 from forkhunt.runtimes.wasm.compiler import create_engine
 from forkhunt.runtimes.wasm.decoder import skip_instruction
 
+pytestmark = pytest.mark.slow
+
+
 HELPERS = """
     (table funcref (elem $mix))
     (global $state (mut i32) (i32.add (i32.const 11) (i32.const 11)))

@@ -13,6 +13,9 @@ from forkhunt.runtimes.wasm.probes import ProbedRuntime, Probes
 from forkhunt.runtimes.wasm.runtime import WasmRuntime
 from forkhunt.simulator.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
+
 OPTIONS = SearchOptions(node_counts=(4,), node_count_weights=(1,), heights=4)
 # By client: a function that only a restart with saved state calls.
 RECOVERY_FUNCTIONS = {

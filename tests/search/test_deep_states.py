@@ -27,6 +27,9 @@ from forkhunt.protocols.nerova.ledger import prediction
 from forkhunt.protocols.nerova.ledger.model import Result
 from forkhunt.simulator.run import get_faulty_nodes
 
+pytestmark = pytest.mark.slow
+
+
 NAMES = ("c", "go", "rust")
 OPTIONS = SearchOptions(node_counts=(5,), node_count_weights=(1,))
 PLAIN = Scenario(

@@ -14,6 +14,9 @@ from forkhunt.model.scenario import Drop
 from forkhunt.model.violation import Violation
 from forkhunt.model.work import FeedbackSources
 
+pytestmark = pytest.mark.slow
+
+
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 TENDERMINT_PATCH = BENCHMARKS / "bug_sets/tendermint/cometbft-total-tally/bug.patch"
 LATE_LOCK_PATCH = BENCHMARKS / "patches/kinds/lock-ignored-at-epoch-end.patch"

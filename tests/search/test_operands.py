@@ -17,6 +17,9 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.scenario_encoding import validate_encoding
 from forkhunt.model.work import CorpusEntry, ExploreRequest, SearchOptions
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parent / "patches"
 
 

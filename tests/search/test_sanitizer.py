@@ -13,6 +13,9 @@ from forkhunt.model.work import CorpusEntry, ExploreRequest, StageWeights
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage.detection.reports import is_report_reproduced
 
+pytestmark = pytest.mark.slow
+
+
 MEMORY_PATCH = Path(__file__).parent / "patches/memory-errors.patch"
 INDEX_PATCH = Path(__file__).parents[2] / "benchmarks/bug_sets/hard/signer-index-unchecked/bug.patch"
 

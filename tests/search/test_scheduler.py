@@ -17,6 +17,9 @@ from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions, StageWeights
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget, charge_work
 
+pytestmark = pytest.mark.slow
+
+
 SLOW_PATCH = Path(__file__).parent / "patches" / "slow-messages.patch"
 LIVELOCK_PATCH = SLOW_PATCH.with_name("livelock-after-restart.patch")
 

@@ -20,6 +20,9 @@ from forkhunt.protocols.bft.scripts.operations import (
 from forkhunt.protocols.nerova.inputs.addresses import ADDRESS_STYLES
 from forkhunt.runtimes.work_clock import WORK_PER_SECOND
 
+pytestmark = pytest.mark.slow
+
+
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
 KINDS, SET_D = BENCHMARKS / "patches/kinds", BENCHMARKS / "bug_sets/d"
 HARD = BENCHMARKS / "bug_sets/hard"

@@ -32,6 +32,9 @@ from forkhunt.simulator.state import NONE
 from forkhunt.triage.detection.reports import is_report_reproduced
 from forkhunt.triage.unit_result import UnitResultBuilder, observe_task
 
+pytestmark = pytest.mark.slow
+
+
 TESTS = Path(__file__).parents[1]
 BUG_SETS = TESTS.parent / "benchmarks/bug_sets"
 DISK_VARIANTS = ["batched-writes", "deferred-snapshots", "extra-snapshot", "extra-syncs", "split-writes"]
@@ -346,7 +349,6 @@ def test_lift_stage_gets_more_until_a_wrong_vote_forks_or_many_attempts_fail(loa
     assert search.compute_lift_factor() == 1
 
 
-@pytest.mark.slow
 def test_solver_runs_the_loop_count_at_which_a_comparison_flips(load_bugs):
     simulator = load_bugs(patches=[TESTS / "search/patches/round-total-4096.patch"])
     first = Search(simulator)
@@ -365,7 +367,6 @@ def test_solver_runs_the_loop_count_at_which_a_comparison_flips(load_bugs):
     assert solution.comparison not in third.counter_solver.solutions
 
 
-@pytest.mark.slow
 def test_solver_finds_no_symptom_in_correct_builds(clean_simulator):
     search = Search(clean_simulator)
     assert not search.run_until(search.explore_counters, search.list_states, 3)

@@ -21,6 +21,9 @@ from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 from forkhunt.simulator.run import get_faulty_nodes
 
+pytestmark = pytest.mark.slow
+
+
 NAMES = ("c", "c-next", "go", "go-next", "rust")
 SMALL_CLUSTERS = SearchOptions(node_counts=(7, 10), node_count_weights=(3, 1), heights=5)
 UNIT_SCRIPT = """

@@ -26,6 +26,9 @@ from forkhunt.model.work import RerunRequest, SearchOptions
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.substitution import replace_client, substitute_client
 
+pytestmark = pytest.mark.slow
+
+
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 UPGRADING = Scenario(
     version=1,

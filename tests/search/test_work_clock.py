@@ -9,6 +9,9 @@ from forkhunt.model.scenario import SCENARIO_VERSION, Crash, Match, Scenario
 from forkhunt.runtimes.work_clock import WorkBudget, charge_work, exclude_work, read_work
 from forkhunt.simulator.simulator import create_simulator
 
+pytestmark = pytest.mark.slow
+
+
 SLOW_PATCH = Path(__file__).parent / "patches" / "slow-messages.patch"
 SCENARIO = Scenario(
     version=SCENARIO_VERSION,

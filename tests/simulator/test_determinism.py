@@ -23,6 +23,8 @@ from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.runtimes.pointers import call_function
 from forkhunt.simulator.simulator import SIMULATOR_VERSION, Simulator
 
+pytestmark = pytest.mark.slow
+
 
 def generate_scenarios(simulator, count, node_count, heights=10):
     generator = Generator(

@@ -9,6 +9,8 @@ from forkhunt.model.work import ExploreRequest, SearchOptions, Strategy
 from forkhunt.simulator.run import get_faulty_nodes
 from forkhunt.simulator.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("strategy", get_args(Strategy))
 @pytest.mark.parametrize("build_count", [5, 8])

@@ -16,6 +16,9 @@ from forkhunt.protocols.bft.forgery import ForgedBlocks, ForgedProposal, ForgedV
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.simulator.state import HEIGHT_CAPACITY
 
+pytestmark = pytest.mark.slow
+
+
 PROTOCOL = load_protocol("nerova")
 NAMES = ("a", "b", "c", "d")
 

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from fix_harness import verify_report
 from msgspec import structs
 
@@ -10,6 +11,9 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import RerunRequest
 from forkhunt.triage.unit_result import observe_task
+
+pytestmark = pytest.mark.slow
+
 
 TESTS = Path(__file__).parents[1]
 

@@ -13,6 +13,9 @@ from forkhunt.triage.detection.deviation_checks import list_confirmed_deviations
 from forkhunt.triage.detection.reports import create_report, identify_deviation
 from forkhunt.triage.substitution import replace_client
 
+pytestmark = pytest.mark.slow
+
+
 LOCK_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "cometbft-lock.patch"
 OPTIONS = SearchOptions(node_counts=(4,), node_count_weights=(1,), heights=2)
 

@@ -2,7 +2,12 @@
 
 from pathlib import Path
 
+import pytest
+
 from forkhunt.files.loading import load_scenario
+
+pytestmark = pytest.mark.slow
+
 
 SCENARIO = Path(__file__).parent / "scenarios/false-justification.json"
 

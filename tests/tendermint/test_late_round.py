@@ -3,9 +3,14 @@
 import lzma
 from pathlib import Path
 
+import pytest
+
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.triage.detection.stall_attribution import attribute_stall
 from forkhunt.triage.detection.stalls import is_stalled
+
+pytestmark = pytest.mark.slow
+
 
 SCENARIO = Path(__file__).parent / "scenarios/late-round.json.xz"
 

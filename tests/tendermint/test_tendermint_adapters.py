@@ -34,6 +34,9 @@ from forkhunt.triage.causes.differences import find_first_difference
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.minimize.node_merging import merge_nodes
 
+pytestmark = pytest.mark.slow
+
+
 TENDERMINT = load_protocol("tendermint")
 CLIENTS = ("cometbft", "malachite")
 PATCHES = CLIENTS_DIRECTORY / "tendermint" / "patches"

@@ -24,10 +24,12 @@ from forkhunt.runtimes.work_clock import read_work
 from forkhunt.triage.verification import forms
 from forkhunt.triage.verification.lineage import Lineage
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 
-@pytest.mark.slow
 def test_closure_covers_later_releases_but_not_the_return_of_the_bug(load_builds, rebuild_client):
     old = load_builds("parent-id-reward")
     closed = verify_scenario(old, load_builds("later-timestamp"))
@@ -49,7 +51,6 @@ def test_return_of_the_faulty_file_blocks_after_a_fix(load_builds):
     assert closed.is_fixed and reopened.status == "reproduces"
 
 
-@pytest.mark.slow
 def test_new_form_needs_evidence_of_its_own(load_builds):
     old, new = load_builds("parent-id-reward", "rare-credit"), load_builds("later-timestamp")
     first, second = (
@@ -144,7 +145,6 @@ def test_hits_without_a_minimized_form_are_only_replayed(load_builds, rebuild_cl
     assert Verification("nerova", old, old | {"c": rebuild_client(old["c"])}, target).status == "reproduces"
 
 
-@pytest.mark.slow
 def test_release_may_revert_an_edit_beside_the_located_fix(load_builds):
     old = load_builds("parent-id-reward")
     engine = create_engine("nerova", old)

@@ -14,6 +14,9 @@ from forkhunt.simulator.result import Hit
 from forkhunt.triage.attribution.behaviors import find_causal_deviation, find_correct_clients
 from forkhunt.triage.attribution.black_box import derive_outside_cause
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parent / "patches"
 
 

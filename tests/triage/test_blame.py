@@ -14,6 +14,9 @@ from forkhunt.simulator.result import Hit
 from forkhunt.triage.analysis import localize_cause
 from forkhunt.triage.detection.blame import assign_blame
 
+pytestmark = pytest.mark.slow
+
+
 SCENARIOS = Path(__file__).with_name("scenarios")
 # With these, go and c each accept a forged catch-up that lacks a quorum.
 CATCH_UP_BUGS = ["catch-up-tip-unchecked", "certificate-repeated-signer"]

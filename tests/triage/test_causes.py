@@ -17,6 +17,9 @@ from forkhunt.triage.attribution.black_box import derive_plain_fork_cause
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.duplicates import DuplicateFinder
 
+pytestmark = pytest.mark.slow
+
+
 BUGS = [
     "expiry-signed",
     "memo-size-cap",

@@ -10,6 +10,9 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 
+pytestmark = pytest.mark.slow
+
+
 STEPS = {
     "unreachable": "(unreachable)",
     "fuel": "(loop $again (br $again))",

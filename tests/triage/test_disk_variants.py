@@ -8,6 +8,9 @@ from forkhunt.model import abi
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.work import ExploreRequest, SearchOptions
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parent / "patches"
 PLAIN = Scenario(version=1, protocol="nerova", heights=6, clients=("c", "go", "rust"), stakes=(1, 1, 1))
 

@@ -26,6 +26,9 @@ from forkhunt.protocols.raft.genesis import RaftGenesis
 from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.trials import TrialRunner
 
+pytestmark = pytest.mark.slow
+
+
 GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 # It has the one block id that triggers parent-id-reward.patch.
 RARE_ID = Scenario(

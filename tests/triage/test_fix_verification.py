@@ -12,6 +12,9 @@ from forkhunt.model.finding import Cause
 from forkhunt.model.inheritance import is_report_inherited
 from forkhunt.protocols.nerova.inputs.transaction_types import Transaction
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parent / "patches"
 LONG_MEMO, LATE_EXPIRY = Transaction(memo_size=256), Transaction(expiry="max")
 

@@ -12,6 +12,8 @@ from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transa
 from forkhunt.simulator.result import Hit
 from forkhunt.triage.attribution.black_box import BlackBoxAttribution
 
+pytestmark = pytest.mark.slow
+
 
 def test_isolation_keeps_its_stored_layout(build_clients, load_engine):
     """Stored causes are read by position, so another layout needs a migration in files/migrations.py."""

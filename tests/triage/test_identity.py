@@ -17,6 +17,9 @@ from forkhunt.model.identity import compute_signature, encode_behavior, encode_t
 from forkhunt.model.triggers import Trigger
 from forkhunt.model.work import RerunRequest
 
+pytestmark = pytest.mark.slow
+
+
 VERSION_1_BUNDLES = [
     Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1" / f"{name}.bundle"
     for name in ("execution", "fork")

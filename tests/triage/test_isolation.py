@@ -27,6 +27,9 @@ from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.interventions import SearchResult
 from forkhunt.triage.causes.masks import MaskedRunner, Verification
 
+pytestmark = pytest.mark.slow
+
+
 SET_A = CLIENTS_DIRECTORY.parent / "benchmarks" / "bug_sets" / "a"
 GO_FORKS = "lock-round-zero", "catch-up-tip-unchecked"
 

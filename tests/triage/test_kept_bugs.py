@@ -13,6 +13,9 @@ from test_report_doubts import UPGRADE, create_release_pair, find_report
 from forkhunt.cli.main import run_command
 from forkhunt.files.bundle import Bundle, write_bundle
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 # At the height of the rare bug, for 15 of 16 parent ids, but not for that of the rare bug.

@@ -21,6 +21,9 @@ from forkhunt.triage.causes import inspector
 from forkhunt.triage.duplicates import HitCollector
 from forkhunt.triage.unit_result import UnitResultBuilder
 
+pytestmark = pytest.mark.slow
+
+
 BUGS = ["expiry-signed", "transaction-trailing-bytes", "lock-round-zero", "held-out-06", "held-out-14"]
 
 

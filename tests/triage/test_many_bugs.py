@@ -14,6 +14,9 @@ from forkhunt.triage.attribution.selection import create_attribution
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.masks import MaskedRunner
 
+pytestmark = pytest.mark.slow
+
+
 SET_D = CLIENTS_DIRECTORY.parent / "benchmarks" / "bug_sets" / "d"
 
 

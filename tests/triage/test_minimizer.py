@@ -30,6 +30,9 @@ from forkhunt.triage.minimize.node_merging import classify_nodes, merge_nodes, r
 from forkhunt.triage.minimize.simplification import shift_heights, simplify_header
 from forkhunt.triage.replay.reproduction import create_reproduction
 
+pytestmark = pytest.mark.slow
+
+
 NEROVA = load_protocol("nerova")
 CLIENTS = ("go", "rust", "c")
 LoadSimulator = Callable[[str], Simulator]

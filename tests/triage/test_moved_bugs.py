@@ -24,6 +24,9 @@ from forkhunt.model.work import RECHECK_EVENT_BUDGET
 from forkhunt.protocols.nerova.inputs.genesis import NerovaGenesis
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 
+pytestmark = pytest.mark.slow
+
+
 TENDERMINT_INPUTS = Path(__file__).parents[1] / "tendermint"
 QUORUM_PATCH = CLIENTS_DIRECTORY / "tendermint" / "patches" / "malachite-quorum.patch"
 

@@ -28,6 +28,9 @@ from forkhunt.simulator.simulator import SIMULATOR_VERSION
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.lineage import Lineage
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 UPGRADE = structs.replace(

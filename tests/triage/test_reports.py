@@ -32,6 +32,9 @@ from forkhunt.triage.detection.reports import is_report_reproduced, list_stall_r
 from forkhunt.triage.detection.sink import ObservationSink
 from forkhunt.triage.substitution import substitute_client
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parent / "patches"
 PLAIN = Scenario(
     version=1, protocol="nerova", heights=4, clients=("go", "c", "rust", "c") * 2, stakes=(10,) * 8

@@ -20,6 +20,9 @@ from forkhunt.model.scripts import LOOP, Item, Script
 from forkhunt.model.work import RerunRequest
 from forkhunt.triage.unit_result import observe_task
 
+pytestmark = pytest.mark.slow
+
+
 DIRECTORY = Path(__file__).parent
 TRANSFER = DIRECTORY / "scenarios/transfer-without-c.toml"
 

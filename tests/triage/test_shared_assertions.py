@@ -12,6 +12,9 @@ from forkhunt.model.work import RerunRequest
 from forkhunt.protocols.nerova.inputs.transaction_types import BatchStep, Transaction
 from forkhunt.triage.substitution import create_uniform_scenario
 
+pytestmark = pytest.mark.slow
+
+
 PATCHES = Path(__file__).parent / "patches"
 FAULTY_TRANSFER, FAULTY_BOND = BatchStep(amount=15360), BatchStep(kind="bond", target="node:0", amount=15360)
 

@@ -26,6 +26,9 @@ from forkhunt.triage.detection.reports import is_report_reproduced
 from forkhunt.triage.substitution import substitute_client
 from forkhunt.triage.unit_result import observe_task
 
+pytestmark = pytest.mark.slow
+
+
 DIRECTORY = Path(__file__).parent
 PLAIN = Scenario(version=1, protocol="nerova", heights=3, clients=("go", "c", "rust", "go"), stakes=(1,) * 4)
 

@@ -7,6 +7,9 @@ from test_report_doubts import find_report
 
 from forkhunt.model.scenario import Network, Scenario
 
+pytestmark = pytest.mark.slow
+
+
 # ruff: noqa: F811
 
 

@@ -14,6 +14,9 @@ from forkhunt.triage import tuning
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.unit_result import observe_task
 
+pytestmark = pytest.mark.slow
+
+
 # The C build traps if `amount % 4 == 1`, and at the same instruction if `amount % 6 == 0`.
 PATCH = Path(__file__).parents[1] / "gate/inputs/two-frequent-traps.patch"
 FIRST_AMOUNTS, SECOND_AMOUNT = range(5, 165, 4), 9174

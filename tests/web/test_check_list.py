@@ -1,11 +1,15 @@
 """The dashboard's list of checks."""
 
 import fake_engine
+import pytest
 from fake_engine import Behavior
 from playwright.sync_api import expect
 
 from forkhunt.cluster.admin import checks
 from forkhunt.cluster.check_api import CheckSpec
+
+pytestmark = pytest.mark.slow
+
 
 MARKUP = "<img src=x>"
 

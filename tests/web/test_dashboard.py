@@ -15,6 +15,9 @@ from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
 
+pytestmark = pytest.mark.slow
+
+
 MARKUP = '<img src=x onerror="document.title=1"></td><script>document.title=1</script>'
 
 

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import fake_engine
+import pytest
 from cluster_harness import ScriptedWorker
 from msgspec import structs
 from playwright.sync_api import expect
@@ -18,6 +19,9 @@ from forkhunt.files.bundle import read_bundle
 from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
+
+pytestmark = pytest.mark.slow
+
 
 BUNDLE_PATH = Path(__file__).parents[1] / "formats" / "bundles" / "simulator-1" / "fork-format-2.bundle"
 MARKUP = '<img src=x onerror="document.title=1">'

@@ -1,5 +1,6 @@
 """The page stays right beyond the lengths of the lists that it reads."""
 
+import pytest
 from cluster_harness import ScriptedWorker
 from playwright.sync_api import expect
 from scripted_results import create_causes, save_causes, submit_result
@@ -7,6 +8,8 @@ from scripted_results import create_causes, save_causes, submit_result
 from forkhunt.cluster import tasks
 from forkhunt.model.finding import Report
 from forkhunt.model.work import ExploreResult, Statistics
+
+pytestmark = pytest.mark.slow
 
 
 def test_menu_has_the_latest_campaigns_and_that_of_the_url(cluster, start_proxy, page):

@@ -16,6 +16,8 @@ from forkhunt.cluster.admin import campaigns
 from forkhunt.files import loading
 from forkhunt.files.bundle import read_bundle
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def run_step(cluster, monkeypatch, tmp_path, capsys):
@@ -43,7 +45,6 @@ def campaign(cluster, monkeypatch, case):
     return case.create_campaign(cluster, monkeypatch)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("case", CASES.values(), ids=CASES)
 def test_page_names_an_owner_and_a_step_that_works(cluster, campaign, start_proxy, page, run_step, case):
     page.goto(f"{(url := start_proxy())}#{campaign}")

@@ -2,8 +2,11 @@
 
 from urllib.parse import urlsplit
 
+import pytest
 from cluster_harness import COORDINATORS, STORAGE_NODES, ScriptedWorker
 from playwright.sync_api import expect
+
+pytestmark = pytest.mark.slow
 
 
 def test_lost_majority_is_named_although_a_coordinator_is_down_too(cluster, start_proxy, page):

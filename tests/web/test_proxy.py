@@ -9,6 +9,8 @@ from cluster_harness import TIMEOUT_S
 
 from forkhunt.cluster.transport.errors import RequestError
 
+pytestmark = pytest.mark.slow
+
 
 def test_proxy_forwards_only_reads_with_the_token(start_proxy):
     url = urlsplit(start_proxy("admin"))

@@ -3,6 +3,7 @@
 import re
 from typing import get_args
 
+import pytest
 from cluster_harness import ScriptedWorker
 from fake_engine import WEAK_EVIDENCE, Behavior, create_fix
 from msgspec import structs
@@ -13,6 +14,8 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.finding import Report, ReportKind
 from forkhunt.model.work import ExploreResult, Statistics
+
+pytestmark = pytest.mark.slow
 
 
 def submit_reports(cluster, campaign, *reports):

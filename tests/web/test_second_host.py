@@ -10,6 +10,9 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
+
 # The reader's namespace lasts as long as `sleep`, which ends with the PID namespace.
 SCRIPT = """
 set -e

@@ -4,6 +4,7 @@ import re
 from urllib.parse import urlsplit
 
 import fake_engine
+import pytest
 from cluster_harness import ScriptedWorker, wait_until
 from fake_engine import Behavior, create_statistics
 from msgspec import structs
@@ -14,6 +15,8 @@ from forkhunt.cluster import api, tasks
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.finding import Report
 from forkhunt.model.work import CorpusEntry, ExploreResult, Statistics
+
+pytestmark = pytest.mark.slow
 
 
 def merge_findings(cluster, subject, target):
