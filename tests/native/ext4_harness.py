@@ -105,7 +105,7 @@ class ModelDisk:
                     volume.sync_directory(file)
                 case "fsync" | "fdatasync":
                     file.sync(is_data_only=name == "fdatasync")
-            file.note_close()
+            file.record_close()
 
     def lose_power(self, time_ms: int = 0) -> PowerLoss:
         records = abi.decode_records(self.volume.outbox.take())

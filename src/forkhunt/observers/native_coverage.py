@@ -16,7 +16,7 @@ from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator
 
-_GENERATES_CODE: Final = "it generates code at run time, as Node.js and the JVM do"
+_GENERATES_CODE: Final = "it generates code at run time, as Node.js, the JVM and some libraries do"
 _HAS_NO_SYMBOLS: Final = "its executable has no symbols for code of its own"
 _SEES_BREAKPOINTS: Final = "it runs differently with breakpoints, as a program that reads its own code does"
 

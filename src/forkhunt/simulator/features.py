@@ -33,14 +33,14 @@ def _compare(left: int, right: int) -> int:
 
 
 @compile_function
-def note_transition(state: KernelState, node: Node, height: int, round_number: int, code: int) -> None:
+def record_transition(state: KernelState, node: Node, height: int, round_number: int, code: int) -> None:
     """Record the change from the node's current state to a reported one."""
     movement = _compare(height, node.height) << 2 | min(max(round_number - node.round_number, 0), 2)
     _add_feature(state, node, _TRANSITION, code << 16 | min(round_number, 2) << 4 | movement)
 
 
 @compile_function
-def note_send(state: KernelState, node: Node, record: StoredRecord) -> None:
+def record_send(state: KernelState, node: Node, record: StoredRecord) -> None:
     """Record a send. A vote at a height that another node finalized is close to a fork."""
     relation = _NOT_A_VOTE
     if (
@@ -59,7 +59,7 @@ def note_send(state: KernelState, node: Node, record: StoredRecord) -> None:
 
 
 @compile_function
-def note_injected(state: KernelState, node: Node, record: StoredRecord) -> None:
+def record_injected(state: KernelState, node: Node, record: StoredRecord) -> None:
     """Record in which state a node met a forged, corrupt or duplicate message."""
     position = _compare(record.height, node.height) << 2 | _compare(record.round_number, node.round_number)
     _add_feature(state, node, _RECEIVE, min(record.type, 15) << 4 | position)

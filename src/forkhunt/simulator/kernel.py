@@ -15,7 +15,7 @@ from forkhunt.simulator.events import (
     schedule_event,
 )
 from forkhunt.simulator.faults import add_request, crash_node, fire_row
-from forkhunt.simulator.features import note_injected
+from forkhunt.simulator.features import record_injected
 from forkhunt.simulator.hashing import mix
 from forkhunt.simulator.outputs import (
     apply_outbox,
@@ -141,7 +141,7 @@ def _fill_inbox(state: KernelState, node_index: int) -> int:
             elif record.kind == abi.START:
                 header |= node.identity << 16
             elif record.kind == abi.SEND:
-                note_injected(state, node, record)
+                record_injected(state, node, record)
             store_int64(node.inbox_address + length, header)
             copy_memory(node.inbox_address + length + 8, record.address, header >> 32)
             length += get_record_size(header)

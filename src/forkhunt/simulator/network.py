@@ -5,7 +5,7 @@ from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint8, load_uint32
 from forkhunt.simulator.events import is_overflowing, pack_header, schedule_event, store_record
 from forkhunt.simulator.faults import is_target, match_rows
-from forkhunt.simulator.features import note_send
+from forkhunt.simulator.features import record_send
 from forkhunt.simulator.hashing import mix, scale_hash
 from forkhunt.simulator.state import (
     DELAY,
@@ -104,7 +104,7 @@ def send_message(state: KernelState, sender: int, destination: int, address: int
     if record_index == NONE:
         return
     record = state.records[record_index]
-    note_send(state, state.nodes[sender], record)
+    record_send(state, state.nodes[sender], record)
     if record.round_number > state.highest_round and state.round_change_count < _MAX_ROUND_CHANGES:
         # A protocol can need several rounds to find a suitable leader, and that is not a stall.
         state.highest_round = record.round_number

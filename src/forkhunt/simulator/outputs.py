@@ -6,7 +6,7 @@ from forkhunt.runtimes.compilation import compile_function
 from forkhunt.runtimes.pointers import load_int64, load_uint32
 from forkhunt.simulator.events import store_record
 from forkhunt.simulator.faults import add_request, match_rows, set_absence
-from forkhunt.simulator.features import note_transition
+from forkhunt.simulator.features import record_transition
 from forkhunt.simulator.hashing import hash_memory, mix
 from forkhunt.simulator.network import send_message, store_message
 from forkhunt.simulator.state import (
@@ -188,7 +188,7 @@ def _apply_record(state: KernelState, node_index: int, header: int, address: int
         _finalize(state, node_index, header, address)
     elif kind == abi.STATE:
         height, round_number, code = load_int64(address), load_uint32(address + 8), load_uint32(address + 12)
-        note_transition(state, node, height, round_number, code)
+        record_transition(state, node, height, round_number, code)
         node.height, node.round_number, node.state_code = height, round_number, code
     elif kind <= abi.CANCEL_TIMER:
         set_timer(state, node_index, argument, load_int64(address) if kind == abi.SET_TIMER else NONE)

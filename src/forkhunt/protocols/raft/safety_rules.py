@@ -171,7 +171,7 @@ def _check_log_end(member: Member, rule: int, term: int, log_term: int, index: i
 
 
 @compile_function
-def _note_entry(member: Member, term: int, index: int) -> None:
+def _record_entry(member: Member, term: int, index: int) -> None:
     if (term, index) > (member.entry_term, member.entry_index):
         member.entry_term, member.entry_index, member.entry_step = term, index, member.step_index
 
@@ -196,7 +196,7 @@ def _check_append_response(members: Members, node: int, leader: int, record: Sto
         member.acknowledged_term, member.acknowledged_index, member.leader = term, index, leader
         member.acknowledgement_step = member.step_index
         if term == members[leader].campaign_term and index > members[leader].campaign_index:
-            _note_entry(member, term, index)
+            _record_entry(member, term, index)
 
 
 @compile_function
@@ -228,7 +228,7 @@ def _check_message(members: Members, node: int, record: StoredRecord) -> None:
 def _check_applied_entry(members: Members, node: int, record: StoredRecord) -> None:
     """A node applies an entry only if a leader says that it is committed, or a majority has it."""
     member, index = members[node], record.height
-    _note_entry(member, load_uint32(record.address + abi.VALUE_OFFSET), index)
+    _record_entry(member, load_uint32(record.address + abi.VALUE_OFFSET), index)
     # Index 1 is the genesis, and a single voter is a majority without any message.
     if index > max(member.commit_index, 1) and not _has_majority(members, node, NONE, 0):
         _fail_rule(member, _COMMIT_QUORUM, member.led_term, index, member.commit_index, member.step_index)

@@ -445,7 +445,7 @@ class Process:
                 if result is None:
                     return
                 if result in REFUSAL_RESULTS or number == refusals.pending_number:
-                    refusals.note_result(number, result, self.call_count)
+                    refusals.record_result(number, result, self.call_count)
                 sandbox.registers[RAX] = result
                 if number in _ALLOCATOR_CALLS:
                     time_slice = min(max(0, unused_count), MAX_TIME_SLICE)

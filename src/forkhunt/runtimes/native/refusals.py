@@ -63,7 +63,7 @@ class Refusals:
         self._add_refusal(number, -result, call_count)
         return result
 
-    def note_result(self, number: int, result: int, call_count: int) -> None:
+    def record_result(self, number: int, result: int, call_count: int) -> None:
         """Take each call that has one of `REFUSAL_RESULTS`, or `pending_number`."""
         if result >= 0:
             self.pending_number = None

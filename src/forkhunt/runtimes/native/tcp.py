@@ -123,7 +123,7 @@ class Connection(Link):
     def get_free_size(self) -> int:
         return BUFFER_SIZE - self._written_size + self._peer_read_size
 
-    def note_read(self) -> None:
+    def record_read(self) -> None:
         read_size = self._received_size - len(self.socket.unread)
         if read_size - self._announced_size >= _WINDOW_UPDATE_SIZE and not self._is_removed:
             self._send(0)
@@ -181,7 +181,7 @@ class Connection(Link):
             self._send(PROBE)
         self._stack.schedule_keepalive(due_ns if now_ns < due_ns else now_ns + interval_ns)
 
-    note_options = check_keepalive
+    record_options = check_keepalive
 
     def _remove(self) -> None:
         self._is_removed = True

@@ -104,7 +104,7 @@ class ObservationSink:
     def add_observation(self, observation: Observation) -> None:
         """The listener of a task. It only takes notes, because a run here would disturb the caller."""
         if isinstance(observation, PublishedSession):
-            self._note_session(observation)
+            self._record_session(observation)
             return
         result = observation.result
         evident_reports = list(reports.list_evident_reports(result))
@@ -129,8 +129,8 @@ class ObservationSink:
             )
             self._schedule_check(*key, observation, check)
         for divergence in result.divergences:
-            self._note_divergence(observation, divergence)
-        self._note_deviations(observation)
+            self._record_divergence(observation, divergence)
+        self._record_deviations(observation)
 
     def add_script(self, scenario: Scenario, result: RunResult) -> None:
         """Take a new script whose `result` has a problem, which its stage may never follow up."""
@@ -309,7 +309,7 @@ class ObservationSink:
 
         self._checks[identity, detail], self._unchecked_scenarios[identity, detail] = run_check, run.scenario
 
-    def _note_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
+    def _record_divergence(self, run: PublishedRun, divergence: Divergence) -> None:
         symptom = self._classify_divergence(divergence)
         self._diverging_scenarios.setdefault(run.scenario, False)
         if symptom not in self._claimed_symptoms:
@@ -317,7 +317,7 @@ class ObservationSink:
             if run.result.event_count <= shortest.result.event_count:
                 self._divergences[symptom] = run, divergence
 
-    def _note_session(self, session: PublishedSession) -> None:
+    def _record_session(self, session: PublishedSession) -> None:
         result = session.result
         differences = [_convert_deviation(item) for item in result.deviations if item.is_execution]
         differences += map(self._convert_divergence, result.divergences)
@@ -327,10 +327,10 @@ class ObservationSink:
                 key = reports.identify_difference(difference), difference.height
                 self._sessions.setdefault(key, (session, difference))
 
-    def _note_deviations(self, run: PublishedRun) -> None:
+    def _record_deviations(self, run: PublishedRun) -> None:
         for deviation in run.result.deviations:
             if deviation.is_execution:
-                self._note_difference(run, _convert_deviation(deviation))
+                self._record_difference(run, _convert_deviation(deviation))
         if not has_exact_shadows(self._simulator):
             return
         votes = list_leading_deviations(run.result.deviations)
@@ -339,7 +339,7 @@ class ObservationSink:
                 votes.append(deviation)
             # A shadow that recovers another state casts other votes, and counts them.
             elif not list_earlier_crashes(run.result, deviation):
-                self._note_difference(run, _convert_deviation(deviation))
+                self._record_difference(run, _convert_deviation(deviation))
         by_key: dict[tuple[KnownReport, Behavior], dict[int, Deviation]] = {}
         # Those without a crash within a step are the likeliest to be confirmed.
         for deviation in sorted(votes, key=lambda item: not has_equal_inputs(run.result, item)):
@@ -352,7 +352,7 @@ class ObservationSink:
         identity = reports.identify_deviation(deviation)
         return self.report_filter.find_identity(identity) or identity
 
-    def _note_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
+    def _record_difference(self, run: PublishedRun, difference: ValueDifference) -> None:
         key = reports.identify_difference(difference), difference.height
         self._checks[key] = partial(self._lift_difference, run, difference)
         self._checker.kept_scenarios.append(run.scenario)
@@ -367,7 +367,7 @@ class ObservationSink:
         sessions, self._sessions = self._sessions, {}
         for session, difference in () if self._has_hit() else sessions.values():
             run = PublishedRun(session.protocol, session.runtimes, session.export_scenario(), session.result)
-            self._note_difference(run, difference)
+            self._record_difference(run, difference)
         budget, tried = WorkBudget(tuning.SCRIPT_CHECK_WORK), set[KnownReport]()
         while self._scripts:
             scenario, identities = self._scripts.pop()

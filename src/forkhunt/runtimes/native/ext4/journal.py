@@ -67,9 +67,9 @@ class Journal:
         self._expired_data_end = 0
         for end, operation in enumerate(operations, 1):
             if isinstance(operation, SyncOperation):
-                self._note_sync(operation, end)
+                self._record_sync(operation, end)
             elif not isinstance(operation, Install | Flush):
-                self._note_change(operation, end)
+                self._record_change(operation, end)
             tree.apply_operation(operation)
             if time_ms - operation.time_ms > MAX_METADATA_AGE_MS:
                 self._commit(self.get_disk(operation.number), end)
@@ -88,12 +88,12 @@ class Journal:
     def _commit(self, disk: int, end: int) -> None:
         self.certain_ends[disk] = self.expected_ends[disk] = end
 
-    def _note_change(self, operation: Operation, end: int) -> None:
+    def _record_change(self, operation: Operation, end: int) -> None:
         changes, inode = self._changes[operation.number], self._inodes.get(operation.number)
         if inode is None:
             changes.layout_end, changes.immediate_end, changes.unchanged_layout = end, end, (0, end)
         elif isinstance(operation, Truncate):
-            self._note_layout_change(operation.number, min(operation.size, inode.size), end)
+            self._record_layout_change(operation.number, min(operation.size, inode.size), end)
             if changes.unchanged_layout is not None and changes.unchanged_layout[0] == operation.size:
                 changes.layout_end, changes.needs_blocks = changes.unchanged_layout[1], False
             changes.immediate_end = changes.layout_end
@@ -106,7 +106,9 @@ class Journal:
             allocates = _has_new_pages(inode, operation)
             changes.needs_blocks |= allocates
             if allocates or operation.offset + len(operation.data) > inode.size:
-                self._note_layout_change(operation.number, operation.offset if allocates else inode.size, end)
+                self._record_layout_change(
+                    operation.number, operation.offset if allocates else inode.size, end
+                )
             self._record_dirty_pages(operation)
         if not isinstance(operation, Write) or operation.time_ms - changes.time_ms > _TIMESTAMP_RESOLUTION_MS:
             changes.metadata_end = end
@@ -123,7 +125,7 @@ class Journal:
         if is_append and changes.delayed_ends.get(indexes[-1], 0) <= data_end:
             changes.immediate_end = changes.layout_end
 
-    def _note_layout_change(self, number: int, offset: int, end: int) -> None:
+    def _record_layout_change(self, number: int, offset: int, end: int) -> None:
         changes = self._changes[number]
         if changes.layout_end <= self.get_data_end(number):
             changes.unchanged_layout = self._inodes[number].size, changes.layout_end
@@ -131,7 +133,7 @@ class Journal:
             changes.unchanged_layout = None
         changes.layout_end = changes.metadata_end = end
 
-    def _note_sync(self, operation: SyncOperation, end: int) -> None:
+    def _record_sync(self, operation: SyncOperation, end: int) -> None:
         if isinstance(operation, Syncfs):
             self._disk_sync_ends[operation.disk] = end
             self._commit(operation.disk, end)

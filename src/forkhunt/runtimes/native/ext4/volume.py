@@ -51,7 +51,7 @@ class Ext4File(DiskFile):
                 operations.RangeSync, self, byte_range.start, len(byte_range), is_data_only
             )
 
-    def note_close(self) -> None:
+    def record_close(self) -> None:
         if self._flushes_on_close:
             self._flushes_on_close = False
             self._volume.log_operation(operations.Flush, self)

@@ -77,7 +77,7 @@ class File:
         With `byte_range`, only the data of its pages need be durable. An empty range syncs nothing.
         """
 
-    def note_close(self) -> None:
+    def record_close(self) -> None:
         """React to the closing of an open file."""
 
     def set_locks(self, locks: list[Lock]) -> None:
@@ -190,6 +190,6 @@ class OpenFile(FileDescription):
         return offset + len(data)
 
     def close(self) -> None:
-        self.file.note_close()
+        self.file.record_close()
         # Closing any description of a file also releases the process's POSIX locks on it.
         self.file.set_locks([lock for lock in self.file.locks if lock.owner not in (self, self._descriptors)])

@@ -74,7 +74,7 @@ class Link:
         """Return how many more bytes the sink takes."""
         return BUFFER_SIZE
 
-    def note_read(self) -> None:
+    def record_read(self) -> None:
         """React to a read that reached the supervisor."""
 
     def close_output(self) -> None:
@@ -83,7 +83,7 @@ class Link:
     def close(self) -> None:
         """React to the closing of the socket."""
 
-    def note_options(self) -> None:
+    def record_options(self) -> None:
         """React to a change of the socket's `options`."""
 
 
@@ -130,7 +130,7 @@ class Socket(Stream):
     def _set_options(self, options: Options) -> None:
         self.options = options
         if self.link is not None:
-            self.link.note_options()
+            self.link.record_options()
 
     def fail(self, code: int) -> None:
         """End both directions. The next call after the unread bytes fails with `code`, unless that is 0."""
@@ -165,7 +165,7 @@ class Socket(Stream):
     def read(self, size: int) -> bytes | None:
         data = Stream.read(self, size)
         if data and self.link is not None:
-            self.link.note_read()
+            self.link.record_read()
         return data
 
     def write(self, data: bytes) -> int | None:
