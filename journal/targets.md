@@ -14,8 +14,6 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | A daemon goes from `blocked` to `clean` with one closure | Yes, for etcd 3.5.5 to 3.5.6 and for raftkv. A submitted scenario showed each bug, and each campaign had 4 generated scenarios. | 660ec011 | `campaign start`, `campaign submit`, `gate`, `findings close` |
 | No test of one fix takes over 30 core-minutes | At most 61 CPU s in the benchmark, and 558 for NATS. One budget of 12 minutes of work now covers the whole test; a test with a reduced budget checks that. | 56594c23, ff4cf203 | The benchmark; `replay --builds` |
 | The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s with 3 jobs, by 10 hits in 35 variants. The finding came from a new search, since the first scenario no longer shows the bug. The comparison with the old run was corrected on this case. | 56594c23 | `replay BUNDLE --minimized --builds fixed.toml --jobs 3` |
-| No test of one fix takes over 30 core-minutes | At most 69 CPU s in the benchmark, and 558 for NATS | ff4cf203 | `replay --builds` |
-| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s on 4 cores, under the earlier rules. It now needs a closure. | 89becf25 | `replay BUNDLE --builds new.toml --jobs 4` |
 | A branch without a fix inherits no closure, and a descendant does | In triples of unmodified NATS and etcd releases, 16 of 16 descendants contain the accepted change, and 0 of 16 ancestors. The first run on etcd had 3 wrong, which led to a fix. [Four kinds of fix](../docs/known-issues.md) escape the comparison. | c9ae15cc | See [the decision](decisions/closures.md#branches) |
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
 | No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. This precedes [a change of blame](bugs/another-bug-held-a-true-fix.md). | 6793849b | `python -m benchmarks.blame` |
@@ -101,7 +99,6 @@ Each row is the median and range of three alternating runs on one core, against 
 | What `clean` is worth does not slow the gate | 0.1 ms of CPU for a query with 60,000 changed functions, after 204 ms for the first. No p99 was measured under a fleet's load. | f7e238a2 | [The decision](decisions/worth-of-a-verdict.md) |
 | Each reason for `incomplete` has an owner, and an action that works | Yes, in 25 browser cases for the 17 codes | CI | `pytest tests/web/test_next_steps.py` |
 | F4 and F6 to F11 of the users' trial | [Fixed](decisions/owners-and-next-steps.md#the-faults-of-the-trial). An invalid access is described on the second line of its report. | 33abec15 | The trial's two release candidates |
-| Progress within 5 s | **Missed:** `debug` is silent for up to 11 s, and `run` for 30 s outside a terminal | 9df5e51a | The same check |
 
 ## Ethereum
 
