@@ -18,7 +18,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
 | No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. This precedes [a change of blame](bugs/another-bug-held-a-true-fix.md). | 6793849b | `python -m benchmarks.blame` |
 | Stored data of earlier releases opens whole | Yes | CI | `pytest tests/cluster/test_stored_waivers.py tests/gate/test_stored_data_directory.py tests/formats` |
-| `make demo` passes 20 times in a row | **Not shown.** Three early runs passed. At 6293baf3, 2 of 4 failed, for [one wrongly blamed report](bugs/blame-for-a-later-fault.md). After that fix, 7 of 7 passed. At 9c5ee678, 1 of 2 failed, for [another one](bugs/another-bug-held-a-true-fix.md). | 04fa1e55 to 9c5ee678 | `make demo` |
+| `make demo` passes 20 times in a row | **Not shown:** 4 of 4 passed, and a run takes 20 core-minutes. Before the last fix, 2 of 4 failed at 6293baf3, for [a wrongly blamed report](bugs/blame-for-a-later-fault.md), and 1 of 2 at 9c5ee678, for [another](bugs/another-bug-held-a-true-fix.md). Of 177 further reports on its builds, 2 held their fix before that fix, and none after it. | a843f33f | `forkhunt demo` |
 
 ## The fleet
 
