@@ -86,7 +86,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | More for `lift` | 58 of 96 trials fork in 60 core-seconds, against 43 | 6b924b0e, before its rebase | The same, with `--strategies no-counters` |
 | The score does not fall | Set E: 26 of 30 in one trial of 1.3 core-hours; 0.4.0 has 24 to 26 in 2. The other sets were not scored. | Shortly before 8eb6bad1 | `make score SCORE_FLAGS="e --jobs 3"` |
 | A campaign of 16 core-hours on the hard bugs | **Only 2.6 core-hours:** 12 of 16 saved, and three more have blocking reports | The same | [long-hard-campaign.md](checks/long-hard-campaign.md) |
-| 1,000,000 deliveries for each core-second of the large clusters | **Missed.** No change gained anything. One warm process makes about 700,000, and the clients and the kernel alone take 0.8 µs for each. | 6b924b0e, before its rebase | [one-core-speed.md](decisions/one-core-speed.md#the-roofline-of-a-million-deliveries) |
+| 1,000,000 deliveries for each core-second of the large clusters | **Missed:** 429,000 (423,000 to 433,000) on 32 idle cores, and 417,000 (351,000 to 448,000) at 7df98ba, in three alternating runs. The command took 59 to 82 s, against 58 to 62; that was not traced. | 0747a98f | `benchmarks/throughput.py --jobs 32 --duration 40s`; [one-core-speed.md](decisions/one-core-speed.md#the-roofline-of-a-million-deliveries) |
 
 ## After a finding
 
