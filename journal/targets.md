@@ -18,7 +18,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
 | No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. This precedes [a change of blame](bugs/another-bug-held-a-true-fix.md). | 6793849b | `python -m benchmarks.blame` |
 | Stored data of earlier releases opens whole | Yes | CI | `pytest tests/cluster/test_stored_waivers.py tests/gate/test_stored_data_directory.py tests/formats` |
-| `make demo` passes 20 times in a row | **Not shown:** 4 of 4 passed, and a run takes 20 core-minutes. Before the last fix, 2 of 4 failed at 6293baf3, for [a wrongly blamed report](bugs/blame-for-a-later-fault.md), and 1 of 2 at 9c5ee678, for [another](bugs/another-bug-held-a-true-fix.md). Of 177 further reports on its builds, 2 held their fix before that fix, and none after it. | a843f33f | `forkhunt demo` |
+| `make demo` passes 20 times in a row | **Not shown:** 5 of 5 passed, and a run takes 20 core-minutes. Before the last fix, 2 of 4 failed at 6293baf3, for [a wrongly blamed report](bugs/blame-for-a-later-fault.md), and 1 of 2 at 9c5ee678, for [another](bugs/another-bug-held-a-true-fix.md). Of 177 further reports on its builds, 2 held their fix before that fix, and none after it. | a843f33f | `forkhunt demo` |
 
 ## The fleet
 
@@ -35,7 +35,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return. On 40 real workers: no refusal in 1,246, survivors at least 90% busy, and all 94% after 6 s. | 2e4a17e0, 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
 | A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 1,000 x 64 simulated executors after 27 releases and 182,500 checks: the budget and 28 s, on 4.5%, with 99.4% of the fleet busy. Met by all 32 checks on 40 real workers, also under pre-emption: the budget and 2 s at most. With real builds on three cores, a base with a frequent bug takes 43 to 61 s for a budget of 20 s. | 446b05b5, 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --releases 27 --checks 182500 --check-count 40 --burst 30` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
-| The long history check exits with 0 | Exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 67583c18 | CONTRIBUTING.md, "The history check" |
+| The long history check exits with 0 | **The latest run, at 75ef24f3, exited with 1:** no violation in 158,391 requests, but a failover of 2.0 s beside a CI run. At 67583c18, exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 75ef24f3, 67583c18 | CONTRIBUTING.md, "The history check" |
 | Its second workload, with checks, closures, retirement and pruning, exits with 0 | Exit code 0: no violation in 131,212 requests and 200 faults, and a worst failover of 0.25 s | 908366b8 | `python -m history retention DIR` |
 
 ## Real bugs
@@ -112,3 +112,10 @@ Each row is the median and range of three alternating runs on one core, against 
 | A finding replays 100 of 100 times | Met for that report's minimized form, in two processes of 50 with one digest: 1,270 core-seconds. Not run for a divergence. | aecee710 | `forkhunt replay --minimized --repeat 50` |
 | 300 unpatched scenarios give no report from the simulator | **Missed:** 183 ran, and the campaign was stopped before its verdict. They had no divergence, violation or failure, and one lag that is likely Prysm's own ([the check](checks/ethereum-unpatched.md)). | 03fa00af | `forkhunt run --scenarios 300` |
 | CI runs a mixed scenario with a planted bug | A divergence, with equal digests twice | CI | `pytest tests/ethereum` |
+
+## The tests
+
+| Target | Result | Commit | Command |
+|---|---|---|---|
+| A quick subset runs in 2 minutes on 8 cores | 84 s for 2,487 of 5,466 tests, with a warm cache, on cores that a CI run shared | 4b8a9e00 | `make test-quick` |
+| The full CI passes three times in a row | **Not shown.** 7bba2ea2 passed once and failed once, for [an error of the history checker](bugs/checker-lacked-inherited-fixes.md). 6bb0855a had 7 failures and 2 collection errors, which later commits fixed. | 7bba2ea2, 6bb0855a | `.ci/run` |

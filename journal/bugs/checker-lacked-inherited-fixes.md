@@ -32,7 +32,7 @@ closure, and so did not list it.
 
 All 8 failed histories pass the new checker. A coordinator that inherits from any builds gave a `stale_clean` in 2 of 2 runs.
 
-**The first version was too weak.** An independent review (`checks/tester-history-checker.md`) built seven wrong histories that it accepted and the old checker rejected.
+**The first version was too weak.** [An independent review](../checks/tester-history-checker.md) built seven histories that it accepted and the old checker rejected. Four are certainly wrong.
 It knew the builds with the bug only from `blocked` replies. Executors now record each diagnosis, and a finding without one inherits nothing. A refused start is
 bounded by the first reply or task that shows its builds. Where that leaves the order of two starts open, the checker accepts both orders, as it does for all concurrent requests.
 It does not model `release` or the comparison of code, which only forbid further inheritance.

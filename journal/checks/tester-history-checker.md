@@ -33,3 +33,5 @@ Other builds have a conclusive recheck at 15 s.
    repeats most starts until they are acknowledged. In these three histories a refused write could also have taken effect later, so only such a bound decides them.
 
 The checker also ignores the other two conditions of inheritance: that the build contains the fix, and that its `release` is not lower.
+
+The checker's author [then changed both rules](../bugs/checker-lacked-inherited-fixes.md), and added such histories to `tests/history/test_fix_evidence.py`. This review does not cover that change.

@@ -251,3 +251,7 @@ Each run had three cores of a machine with a load of 55 to 170, which the load g
 
 **The second workload passes.** At 908366b8, with [the corrected checker](../bugs/checker-lacked-inherited-fixes.md), one run on all cores of a machine with a load of 20 to 70 exited with 0. It had 200 faults,
 131,212 requests with 18,597 `clean` replies, 70 retirements, 73 prunes, 9 closures and 49 finished checks. The worst failover took 0.25 s, and the worst repair 9.6 s.
+
+**The first workload at 75ef24f3 exited with 1,** beside a CI run and at a load of 50 to 95. It had no violation in 158,391 requests and 200 faults, no gap and no refusal during a single fault.
+Its worst failover took 2.0 s, and its p99 1.3 s. Queries that began during a single fault exceeded 0.8 s in two faults, both within two minutes of the start of the CI. Direct queries to healthy
+coordinators were then slow too, and took up to 1.2 and 0.5 s just before those faults. That fits a lack of CPU. The run was not repeated on a quiet machine.
