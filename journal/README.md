@@ -323,6 +323,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A fix for round 0 alone passed](bugs/partial-fix-for-round-0.md) |
 | 2027-01-10 | [A fixture for stalls could also fork](bugs/stalling-fixture-could-fork.md) |
 | 2027-01-10 | [A fleet waited for seven rechecks, and compiled only afterward](bugs/idle-start-of-a-campaign.md) |
+| 2027-01-10 | [A history test went on without its precondition](bugs/history-test-without-its-precondition.md) |
 | 2027-01-10 | [A late copy of a start cost a campaign its turn](bugs/late-copy-of-a-start.md) |
 | 2027-01-10 | [A later fault decided the blame for a deviation](bugs/blame-for-a-later-fault.md) |
 | 2027-01-10 | [A long campaign collapsed, because applying a unit grew with its part number](bugs/part-number-masks.md) |

@@ -169,9 +169,16 @@ class FaultInjector:
         load, name = self._load, self._random.choice(COORDINATORS)
         if latent := load.start_latent_campaign():
             campaign, witness = latent
-            # With real builds the rechecks can take longer, and the fault is injected either way.
-            with suppress(TimeoutError):
-                wait_until(lambda: load.client.query_gate(name, campaign).verdict == "clean", "clean", 30)
+
+            def is_clean() -> bool:
+                return load.client.query_gate(name, campaign).verdict == "clean"
+
+            if load.has_fake_builds:
+                wait_until(is_clean, f"{name} answers `clean`")
+            else:
+                # With real builds the rechecks can take longer, and the fault is injected either way.
+                with suppress(TimeoutError):
+                    wait_until(is_clean, f"{name} answers `clean`", 30)
         with self._partition(self._get_links([name]), drops_held_bytes=False):
             if latent:
                 load.repeat_until_ok(load.client.submit_witness, FAILOVER, campaign, witness)

@@ -65,6 +65,7 @@ class Load:
 
     def __init__(self, client: RecordingClient, recorder: Recorder, releases: Releases, options: LoadOptions):
         self.client = client
+        self.has_fake_builds = releases.correct.is_fake
         self._releases = releases
         # The builds that a prune may free.
         self.freeable_digests: set[str] = set()

@@ -103,16 +103,13 @@ def write_fake_release(directory: Path, behavior: fake_engine.Behavior) -> Relea
 
 
 def write_fake_releases(directory: Path, count: int) -> None:
-    def write_release(bugs: dict[str, int], has_witness: bool = False, **fields: object) -> Release:
-        behavior = fake_engine.Behavior(bugs=bugs, scenario_seconds=0.01, **fields)
-        release = write_fake_release(directory, behavior)
-        if has_witness:
-            engine = fake_engine.FakeEngine(behavior)
-            release.witness = next(filter(engine._find_bug, (b"%d" % index for index in itertools.count())))
-        return release
+    def write_release(bugs: dict[str, int], **fields: object) -> Release:
+        return write_fake_release(directory, fake_engine.Behavior(bugs=bugs, scenario_seconds=0.01, **fields))
 
     buggy = [{**{f"rare-{i}": 100 for i in range(index + 1)}, "hot": 3} for index in range(count)]
-    latent = [write_release({f"latent-{index}": 100_000}, has_witness=True) for index in range(count)]
+    # Only its witness shows a latent bug, so no rerun can block those builds before they are `clean`.
+    latent_bugs = [f"latent-{index}" for index in range(count)]
+    latent = [replace(write_release({}, witnesses={bug: bug}), witness=bug.encode()) for bug in latent_bugs]
     # The second hit of a unit is not its sample, so only a cluster that keeps every hit has it.
     engine = fake_engine.FakeEngine(fake_engine.Behavior(bugs=buggy[0]))
     hit_seed = next(
