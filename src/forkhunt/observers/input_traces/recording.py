@@ -51,6 +51,15 @@ class InputTrace(NamedTuple):
         """Return the trace of the first `step_count` steps."""
         return self._replace(steps=self.steps[:step_count])
 
+    def compact_data(self) -> "InputTrace":
+        """Return an equivalent trace whose `data` lacks the other inboxes of its run."""
+        steps = self.steps.copy()
+        inboxes = [
+            self.data[offset : offset + length] for offset, length in steps[:, [OFFSET, LENGTH]].tolist()
+        ]
+        steps[:, OFFSET] = np.cumsum(steps[:, LENGTH]) - steps[:, LENGTH]
+        return self._replace(steps=steps, data=np.concatenate([self.data[:0], *inboxes]))
+
 
 def _record_step(context: int, length: int, monotonic_ns: int, wall_ns: int, outbox: int) -> int:
     log = load_int64(context + _LOG_ADDRESS)

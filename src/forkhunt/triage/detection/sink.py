@@ -115,8 +115,8 @@ class ObservationSink:
         ):
             return
         if is_work_excluded() and self._has_hit():
-            # Only the first task of a process fills a cache, and a unit must give equal hits in any process.
-            # The analyses that precede the first known cause have the same runs.
+            # Only one task fills a cache, and a unit must give equal hits in any process. Every machine
+            # makes the same runs, so only the analyses that precede the first known cause keep them.
             if not self._known_causes:
                 self._checker.kept_scenarios.append(observation.scenario)
             return
