@@ -108,3 +108,16 @@ def test_neither_a_new_peak_nor_the_rest_of_the_duration_makes_up_missing_search
     assert campaign.compute_missing_work_s() == pytest.approx(300)
     add_unit(state, 100.0, 301.0)
     assert not campaign.is_below_limit()
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "elapsed_s", "expected"),
+    [(None, 500.0, None), (100.0, 10.0, None), (100.0, 80.0, 20_000_000), (100.0, 110.0, 0)],
+)
+def test_only_the_last_units_of_a_duration_have_its_remaining_work(duration_s, elapsed_s, expected):
+    state, fleet = CoordinatorState(), Fleet()
+    spec = api.CampaignSpec(api.BuildSet("fake", 1, {}), duration_s=duration_s)
+    apply_record(state, (1, 0), records.CampaignStarted("campaign", "builds", spec, "admin", 0.0))
+    fleet.register_poll(poll := tasks.PollRequest("host/1", 1, 1, []), 0.0)
+    unit = UnitPlanner(state, fleet, state.campaigns["campaign"], 1, elapsed_s).create_unit(poll)
+    assert unit.remaining_work == expected

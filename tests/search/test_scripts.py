@@ -7,7 +7,8 @@ import pytest
 from msgspec import structs
 
 from forkhunt.fuzzer.corpus import Corpus
-from forkhunt.fuzzer.limit_growth import list_limit_scales
+from forkhunt.fuzzer.limit_growth import compute_max_loop_work, list_limit_scales
+from forkhunt.fuzzer.scripts.counter_solver import Solution
 from forkhunt.fuzzer.scripts.execution import Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.exploration import Explorer
 from forkhunt.fuzzer.scripts.lifting import Lifter, is_fork_of, score_execution
@@ -24,7 +25,7 @@ from forkhunt.observers.constants import load_dictionary
 from forkhunt.protocols.bft.scripts.grammar import Lag, RoundEnd, Share
 from forkhunt.protocols.bft.scripts.lock_histories import generate_lock_history
 from forkhunt.protocols.nerova.scripts.recurrences import generate_recurrence
-from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget
+from forkhunt.runtimes.work_clock import WORK_PER_SECOND, WorkBudget, charge_work
 from forkhunt.simulator.memory import read_payload
 from forkhunt.simulator.publication import listen_to_runs
 from forkhunt.simulator.simulator import create_simulator
@@ -365,6 +366,18 @@ def test_solver_runs_the_loop_count_at_which_a_comparison_flips(load_bugs):
     assert [side.clients for side in second.builder.new_hits[0].divergence.sides].count(("c",)) == 1
     third = Search(simulator, first.corpus.new_entries + second.corpus.new_entries)
     assert solution.comparison not in third.counter_solver.solutions
+
+
+def test_loop_that_would_outlast_its_campaign_stays_pending(clean_simulator, monkeypatch):
+    solver = Search(clean_simulator).counter_solver
+    solution = Solution(("c", 0), 0, 10 * WORK_PER_SECOND, Script(item("setup"), ()))
+    solver.solutions = {solution.comparison: solution}
+    monkeypatch.setattr(solver, "_sample_loop", lambda: charge_work(solution.work))
+    monkeypatch.setattr(solver, "run_solution", lambda solution: [solution])
+    limits = [compute_max_loop_work(work) for work in (0, 20 * WORK_PER_SECOND, 40 * WORK_PER_SECOND, None)]
+    assert [solver.explore_counters(limit) for limit in limits] == [[], [], [solution], [solution]]
+    scales = [list_limit_scales(4800 * WORK_PER_SECOND, limit) for limit in limits]
+    assert scales == [[], [2, 4], [2, 4, 8], [2, 4, 8]]
 
 
 def test_solver_finds_no_symptom_in_correct_builds(clean_simulator):

@@ -86,6 +86,8 @@ class ExploreTask(BaseTask, tag="explore", kw_only=True):
     options: SearchOptions
     corpus: FeedSnapshot
     known: FeedSnapshot
+    # As in `ExploreRequest`.
+    remaining_work: int | None = None
 
 
 class OmittedHits(Record):

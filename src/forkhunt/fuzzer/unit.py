@@ -9,7 +9,7 @@ from forkhunt.fuzzer.clock_skews import limit_skews, verify_catch_up
 from forkhunt.fuzzer.code_corpus import CodeCorpus
 from forkhunt.fuzzer.corpus import Corpus
 from forkhunt.fuzzer.generator import Generator
-from forkhunt.fuzzer.limit_growth import list_limit_scales
+from forkhunt.fuzzer.limit_growth import compute_max_loop_work, list_limit_scales
 from forkhunt.fuzzer.run_costs import compute_run_limit, has_costly_startup
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.model.dictionary import DictionaryRandom
@@ -47,7 +47,8 @@ class SearchUnit:
         sources = structs.astuple(request.options.feedback)
         self.feedback = FeedbackSources(*(is_enabled and self.is_guided for is_enabled in sources))
         self.code_corpus = CodeCorpus(self.simulator, self.corpus, request.options)
-        self.limit_scales = list_limit_scales(request.earlier_work)
+        self.max_loop_work = compute_max_loop_work(request.remaining_work)
+        self.limit_scales = list_limit_scales(request.earlier_work, self.max_loop_work)
         self.audit_sample: AuditSample | None = None
         # The least work that an event took in any run, which is how slow the builds are. 0 before the first.
         self.work_per_event = 0.0

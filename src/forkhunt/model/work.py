@@ -179,6 +179,8 @@ class ExploreRequest(Record):
     hashes_functions: bool = False
     # An estimate of the work of the campaign's earlier units, with which the generators' limits grow.
     earlier_work: int = 0
+    # Near the end of a campaign's duration, the work of one executor until then. No longer loop starts.
+    remaining_work: int | None = None
 
 
 class DuplicateHits(Record):

@@ -81,6 +81,8 @@ MAX_BUDGET_FACTOR: Final = 4
 WORKERS_PER_BUDGET_FACTOR: Final = 250
 # Early units are short, because each round of the slow start lasts as long as a unit.
 COMPLETED_UNITS_PER_BUDGET_STEP: Final = 500
+# In this last part of a duration, the longest loops of the search could outlast their campaign.
+FINAL_PHASE_S: Final = 60.0
 # A smaller unit would cost more to schedule than to run.
 MIN_SCENARIO_LIMIT: Final = 4
 # Slow start: until the first causes are known, every unit on a frequent bug ends with candidates.

@@ -190,6 +190,7 @@ def _call_engine(
                 is_first=task.first_part + job.part == 0,
                 hashes_functions=task.first_part + job.part == 0 and not is_check_id(task.campaign),
                 earlier_work=(task.first_part + job.part) * task.event_budget,
+                remaining_work=task.remaining_work,
                 known=known,
                 known_reports=known_reports,
                 regressions=tuple(dict.fromkeys(item.regression for item in known_items if item.regression)),

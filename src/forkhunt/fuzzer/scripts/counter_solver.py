@@ -96,13 +96,12 @@ class CounterSolver:
             item.comparison: item for item in stored if item.run_count == self._run_counts[item.comparison]
         }
 
-    def explore_counters(self) -> list[Execution]:
-        """Sample one loop, and sometimes run a solution. Return the executions that show a symptom."""
+    def explore_counters(self, max_loop_work: float) -> list[Execution]:
+        """Sample one loop, and perhaps run a solution within `max_loop_work`. Return runs with a symptom."""
         budget = WorkBudget(0)
         self._sample_loop()
-        if not self.solutions:
+        if not (solutions := [item for item in self.solutions.values() if item.work <= max_loop_work]):
             return []
-        solutions = list(self.solutions.values())
         # Concurrent units would all run the cheapest one.
         weights = [(item.work * _RETRY_FACTOR**item.run_count) ** -2.0 for item in solutions]
         [solution] = self._random.choices(solutions, weights)

@@ -5,6 +5,7 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.fuzzer.limit_growth import BASE_LOOP_WORK
 from forkhunt.fuzzer.scripts.execution import Execution, Placement, ScriptExecutor
 from forkhunt.fuzzer.scripts.sampling import ItemSampler, mutate_items, replace_item
 from forkhunt.model.scenario import MAX_RULES
@@ -18,7 +19,7 @@ BATCH_WORK: Final = 30_000
 MAX_LOOP_RULE_COUNT: Final = MAX_RULES - 1000
 # The shares of the single-node stage, by the work of one iteration: a batch, and then states that are up to
 # about 60, 300 and 1,500 heights deep.
-_DEPTH_SHARES: Final = {BATCH_WORK: 0.5, 60_000: 0.2, 300_000: 0.17, 1_500_000: 0.13}
+_DEPTH_SHARES: Final = {BATCH_WORK: 0.5, 60_000: 0.2, 300_000: 0.17, BASE_LOOP_WORK: 0.13}
 # Each raised limit adds this share, of iterations with that multiple of the work of the deepest, up to this.
 _RAISED_DEPTH_SHARE, _MAX_DEPTH_WORK = 0.08, 24_000_000
 
@@ -33,7 +34,7 @@ class Explorer:
         self._sampler, self._random = sampler, sampler.random
         self._names = list(group_releases(executor.simulator))
         self._count_scale = max(limit_scales, default=1)
-        raised = (min(scale * max(_DEPTH_SHARES), _MAX_DEPTH_WORK) for scale in limit_scales)
+        raised = (min(scale * BASE_LOOP_WORK, _MAX_DEPTH_WORK) for scale in limit_scales)
         self._depth_shares = _DEPTH_SHARES | dict.fromkeys(raised, _RAISED_DEPTH_SHARE)
 
     def explore_node(self) -> list[Execution]:

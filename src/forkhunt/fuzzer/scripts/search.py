@@ -111,9 +111,9 @@ class ScriptSearch:
         """It needs probed builds, which take seconds to prepare."""
         return CounterSolver(self._executor, self._sampler, self._corpus, self._scope)
 
-    def explore_counters(self) -> None:
+    def explore_counters(self, max_loop_work: float = math.inf) -> None:
         """Run one iteration of the counter solver."""
-        self.add_executions(self.counter_solver.explore_counters())
+        self.add_executions(self.counter_solver.explore_counters(max_loop_work))
 
     def compute_lift_factor(self) -> float:
         """Return by how much the lift stage exceeds its weight, while a wrong vote has led to no fork."""

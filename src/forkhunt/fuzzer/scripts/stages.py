@@ -1,6 +1,7 @@
 """Creates the script stages of a work unit."""
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 
 from forkhunt.fuzzer import tuning
 from forkhunt.fuzzer.scheduler import Stage
@@ -36,5 +37,5 @@ def create_script_stages(unit: SearchUnit, repair_builds: RepairFunction) -> dic
         and unit.request.options.stages.counters
         and ProbedSimulator(simulator, OPERAND_PROBES).runtimes
     ):
-        stages["counters"] = Stage(search.explore_counters)
+        stages["counters"] = Stage(partial(search.explore_counters, unit.max_loop_work))
     return stages

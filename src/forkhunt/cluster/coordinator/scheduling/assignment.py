@@ -143,7 +143,9 @@ class TaskAssigner:
     ) -> Iterator[records.UnitIssued]:
         """Issue and assign one unit of `campaigns` in each iteration, while any of `idle` accepts one."""
         planners = [
-            planner.UnitPlanner(self._state, self._fleet, campaign, self._stream)
+            planner.UnitPlanner(
+                self._state, self._fleet, campaign, self._stream, self._clocks.get_elapsed_s(campaign.id)
+            )
             for campaign in campaigns
             if planner.get_close_reason(campaign, self._clocks.get_elapsed_s(campaign.id)) is None
             and not self._clocks.is_duration_covered(campaign)

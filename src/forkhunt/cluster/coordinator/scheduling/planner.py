@@ -148,7 +148,14 @@ def get_close_reason(campaign: CampaignState, elapsed_s: float) -> CloseReason |
 class UnitPlanner:
     """Creates the units of one campaign during one scheduling pass, before their records are applied."""
 
-    def __init__(self, state: CoordinatorState, fleet: Fleet, campaign: CampaignState, stream: int):
+    def __init__(
+        self,
+        state: CoordinatorState,
+        fleet: Fleet,
+        campaign: CampaignState,
+        stream: int,
+        elapsed_s: float = 0.0,
+    ):
         self.campaign = campaign
         self.open_unit_count = campaign.open_unit_count
         self._state = state
@@ -160,6 +167,9 @@ class UnitPlanner:
             1 + campaign.completed_unit_count // tuning.COMPLETED_UNITS_PER_BUDGET_STEP,
         )
         self._stream = stream
+        remaining_s = max(0.0, (campaign.spec.duration_s or math.inf) - elapsed_s)
+        is_ending = remaining_s < tuning.FINAL_PHASE_S
+        self._remaining_work = int(remaining_s * tuning.EVENTS_PER_CORE_SECOND) if is_ending else None
         self._next_part = campaign.next_part
         limit = campaign.spec.scenario_limit
         self._unreserved_count = limit and limit - campaign.explored_count - campaign.reserved_count
@@ -198,6 +208,7 @@ class UnitPlanner:
             options=campaign.spec.search,
             corpus=self._state.get_snapshot(self._state.get_corpus_feed(campaign)),
             known=self._state.get_snapshot(campaign.build_set),
+            remaining_work=self._remaining_work,
         )
         self._next_part += part_count
         self.open_unit_count += 1
