@@ -4,6 +4,7 @@ import re
 import zlib
 from collections.abc import Callable
 from typing import Final
+from weakref import WeakKeyDictionary
 
 from forkhunt.model.node_rules import FUNCTION_EVENT, RESUME_EVENT, SUSPEND_EVENT
 from forkhunt.model.scenario import Suspend
@@ -17,6 +18,8 @@ from forkhunt.runtimes.work_clock import charge_work
 _RUNTIME_NAME: Final = re.compile(r"(runtime|internal|type:|go:|gosave|gogo|_)|[^.]*\.abi0$")
 # To copy the pages of the code.
 _OBSERVATION_WORK: Final = 30_000
+# Listing them takes three times as long as adding their hooks.
+_observed_entries: Final = WeakKeyDictionary[FunctionTable, list[int]]()
 
 EventSink = Callable[[str, str], None]
 
@@ -36,6 +39,13 @@ def _find_locations(rule: Suspend, table: FunctionTable) -> dict[int, str]:
                 f"{rule.function}" + f" instruction {index} (code {code_hash:08x})" * bool(index)
             )
     return locations
+
+
+def _list_observed_entries(table: FunctionTable) -> list[int]:
+    if table not in _observed_entries:
+        starts = (item.start for item in table.functions if not _RUNTIME_NAME.match(item.symbol))
+        _observed_entries[table] = [start for start in starts if table.read_code(start, start + 1)[0] != INT3]
+    return _observed_entries[table]
 
 
 class _Resumption:
@@ -113,11 +123,7 @@ class FunctionObserver:
         """Put a hook at the entry of each function."""
         charge_work(_OBSERVATION_WORK)
         hooks = self._process.get_hooks()
-        starts = (item.start for item in hooks.table.functions if not _RUNTIME_NAME.match(item.symbol))
-        hooks.add(
-            (start for start in starts if hooks.table.read_code(start, start + 1)[0] != INT3),
-            self._handle_hit,
-        )
+        hooks.add(_list_observed_entries(hooks.table), self._handle_hit)
 
     def _handle_hit(self) -> bool:
         hooks = self._process.get_hooks()
