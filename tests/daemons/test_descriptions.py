@@ -270,6 +270,18 @@ def test_an_invalid_description_names_its_key(cluster, options, message):
         load_campaign(cluster.campaign_path, validates_protocol=False)
 
 
+def test_the_error_for_a_single_daemon_gives_advice_that_works(tmp_path):
+    (tmp_path / "daemon").write_bytes(b"\x7fELF")
+    text = f'version = 1\nprotocol = "daemon"\n[daemon]\n{LOG_PATTERN}\n'
+    build = 'path = "daemon"\nruntime = "native"\n'
+    (path := tmp_path / "campaign.toml").write_text(f"{text}[builds.a]\n{build}")
+    with pytest.raises(InputError, match="got 1; to test one daemon, list it again") as raised:
+        load_campaign(path)
+    setting = str(raised.value).rpartition(", with ")[2]
+    path.write_text(f"{text}[builds.a]\n{build}[builds.b]\n{build}{setting}\n")
+    assert len({build.digest for build in load_campaign(path)[1].values()}) == 2
+
+
 def test_the_weak_model_tears_a_write_between_sectors(cluster):
     cluster.write_campaign("-tear", "-chunk=10")
     sizes = set()

@@ -71,6 +71,7 @@ def test_inotify_gives_the_events_of_linux(run_daemon, tmp_path):
         ("need_and_report ipv6", "refused socket with EAFNOSUPPORT\nlog: ipv6: Address family"),
         ("need_and_report /proc/meminfo", "the simulator lacks /proc/meminfo; add it to daemon.files"),
         ("read_resident_size", "the simulator lacks /proc/self/stat; add it to daemon.files"),
+        ("assert /sys/devices/system/cpu/possible", "the simulator lacked /sys/devices/system/cpu/possible"),
         ("need_and_report /etc/passwd", "the simulator lacks /etc/passwd"),
         ("look_up peer.example", "the simulator has no DNS; add /etc/hosts to daemon.files"),
         (f"start_slowly {SLOW_CALL_COUNT}", "start-up exceeded daemon.limits.startup_seconds = 5"),
@@ -107,11 +108,27 @@ def test_a_failure_after_a_tolerated_gap_is_the_clients(run_daemon, arguments):
 
 
 @pytest.mark.parametrize(
+    "arguments",
+    [
+        "assert /data/lost",
+        "assert /proc/self/maps",
+        "assert_late /proc/stat",
+        "assert_after_restart /proc/stat",
+        "assert_after_input $index /proc/stat",
+    ],
+)
+def test_an_abort_that_no_system_file_explains_is_the_clients(run_daemon, arguments):
+    scenario = format_crash() if "restart" in arguments else ""
+    assert get_failure(run_daemon(arguments, scenario=scenario)) == "terminated by SIGABRT"
+
+
+@pytest.mark.parametrize(
     ("arguments", "keys", "expected"),
     [
         ("tolerate fork", 'failing_calls = ["fork"]', "Resource temporarily unavailable"),
         ("tolerate ptrace", 'failing_calls = ["ptrace"]', "Function not implemented"),
         ("tolerate clone_file", "", "Not supported"),
+        ("tolerate landlock", "", "Function not implemented"),
         ("tolerate memory", "limits.memory_mib = 4096", "ok"),
         ("tolerate /proc/meminfo", 'files."/proc/meminfo" = ""', "ok"),
         (f"start_slowly {SLOW_CALL_COUNT}", "limits.startup_seconds = 20", "height=1 value=same"),

@@ -38,6 +38,7 @@ def test_synced_ext4_operation_survives_a_power_loss(tmp_path, function):
         ("reopen_pipe_for_writing", "open"),
         ("remove_mapped_range", "madvise"),
         ("get_counter_mode", "prctl"),
+        ("start_profiling_timer", "setitimer"),
     ],
 )
 def test_call_that_would_differ_from_linux_blames_no_client(start_probe, function, call):

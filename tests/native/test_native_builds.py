@@ -2,6 +2,7 @@
 
 import io
 import json
+import struct
 import subprocess
 import sys
 import tracemalloc
@@ -29,6 +30,15 @@ def test_packed_dynamic_executable_runs(start_probe, dynamic_probe, tmp_path):
         assert start_probe(function, path).read_lines() == ["done"]
     for function in ("print_environment", "print_thread_order", "wait_for_timers"):
         assert start_probe(function, path).read_lines() == start_probe(function, path).read_lines()
+
+
+def test_executable_with_an_overwritten_null_section_runs(start_probe, static_probe, tmp_path):
+    content = bytearray(static_probe.read_bytes())
+    # patchelf leaves a program header of the type PT_DYNAMIC there.
+    table_offset = int.from_bytes(content[40:48], "little")
+    struct.pack_into("<IIQQQQQQ", content, table_offset, 2, 6, 0x18D48018, 1 << 28, 1 << 28, 208, 208, 8)
+    (path := tmp_path / "build").write_bytes(content)
+    assert start_probe("check_descriptors", path).read_lines() == ["done"]
 
 
 def create_archive(name: str, compression: int = zipfile.ZIP_STORED) -> bytes:

@@ -232,7 +232,12 @@ def _convert_builds(value: object, shared: dict[str, Any] | None) -> dict[str, B
             raise FieldError(path, "the client name occurs twice, in different letter case")
         builds[name.lower()] = _convert_build(table, shared, path)
     if not 2 <= len(builds) <= MAX_BUILDS:
-        raise FieldError(("builds",), f"expected 2 to {MAX_BUILDS} builds, got {len(builds)}")
+        message = f"expected 2 to {MAX_BUILDS} builds, got {len(builds)}"
+        if len(builds) == 1 and shared is not None:
+            message += (
+                '; to test one daemon, list it again under another name, with daemon.environment.COPY = "1"'
+            )
+        raise FieldError(("builds",), message)
     main_names = [name for name, build in builds.items() if build.release_of is None]
     for name, build in builds.items():
         if build.release_of not in (None, *main_names):

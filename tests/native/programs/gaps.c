@@ -92,6 +92,7 @@ static long use_resource(const char *name) {
     if (!strcmp(name, "xattr")) return setxattr("/data", "user.a", "b", 1, 0);
     if (!strcmp(name, "fork")) return fork();
     if (!strcmp(name, "ptrace")) return syscall(SYS_ptrace);
+    if (!strcmp(name, "landlock")) return syscall(444 /* landlock_create_ruleset */, NULL, 0, 1);
     if (name[0] == '/') return open(name, O_RDONLY);
     if (!strcmp(name, "clone_file")) return ioctl(creat("/data/copy", 0600), FICLONE, 0);
     if (!strcmp(name, "close_events")) return inotify_add_watch(inotify_init(), "/data", IN_CLOSE_WRITE);
@@ -121,6 +122,20 @@ int main(int count, char **arguments) {
         printf("%s at %ld\n", parameter, time.tv_sec);
     } else if (!strcmp(mode, "need")) {
         if (use_resource(parameter) < 0) return 1;
+    } else if (!strcmp(mode, "assert")) {
+        if (use_resource(parameter) < 0) abort();
+    } else if (!strcmp(mode, "assert_late")) {
+        if (sleep(2), use_resource(parameter) < 0) abort();
+    } else if (!strcmp(mode, "assert_after_restart")) {
+        if (mkdir("/data/old", 0700) && use_resource(parameter) < 0) abort();
+        fsync(open("/data", O_RDONLY));
+    } else if (!strcmp(mode, "assert_after_input")) {
+        struct sockaddr_in address = {AF_INET, htons(7000)};
+        int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+        use_resource(parameter), bind(descriptor, (void *)&address, sizeof address);
+        address.sin_addr.s_addr = inet_addr(strcmp(arguments[2], "0") ? "10.0.0.1" : "10.0.0.2");
+        usleep(50000), sendto(descriptor, "x", 1, 0, (void *)&address, sizeof address);
+        recv(descriptor, &address, 1, 0), abort();
     } else if (!strcmp(mode, "need_and_report")) {
         int code = use_resource(parameter) < 0 ? errno : 0;
         if (code) return usleep(10000), printf("%s: %s\n", parameter, strerror(code)), 1;

@@ -333,6 +333,34 @@ static void remove_mapped_range(void) {
     madvise(mmap(NULL, 4096, READ_WRITE, MAP_SHARED, create_file(4096), 0), 4096, MADV_REMOVE);
 }
 
+static void check_removal_from_private_memory(void) {
+    char *page = mmap(NULL, 4096, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    *page = 1;
+    FAILS(madvise(page, 4096, MADV_REMOVE), EINVAL);
+    CHECK(*page == 1);
+}
+
+static volatile sig_atomic_t alarm_count;
+
+static void count_alarm(int number) { alarm_count++; }
+
+static void check_interval_timer(void) {
+    struct itimerval stopped = {0}, repeating = {TIMEOUT, TIMEOUT}, old;
+    CHECK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_alarm}, NULL) == 0);
+    CHECK(setitimer(ITIMER_PROF, &stopped, NULL) == 0 && setitimer(ITIMER_REAL, &stopped, &old) == 0);
+    CHECK(!memcmp(&old, &stopped, sizeof old));
+    FAILS(setitimer(3, &stopped, NULL), EINVAL);
+    FAILS(setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 1000000}}, NULL), EINVAL);
+    CHECK(syscall(SYS_alarm, 1000) == 0 && getitimer(ITIMER_REAL, &old) == 0 && old.it_value.tv_sec > 900);
+    CHECK(syscall(SYS_alarm, 0) > 900 && syscall(SYS_alarm, 0) == 0 && setitimer(ITIMER_REAL, &repeating, NULL) == 0);
+    while (alarm_count < 3) FAILS(pause(), EINTR);
+    CHECK(setitimer(ITIMER_REAL, &stopped, &old) == 0 && old.it_interval.tv_usec == TIMEOUT.tv_usec);
+    alarm_count = 0;
+    CHECK(usleep(50000) == 0 && alarm_count == 0);
+}
+
+static void start_profiling_timer(void) { setitimer(ITIMER_PROF, &(struct itimerval){TIMEOUT, TIMEOUT}, NULL); }
+
 static void exit_with_mapping(void) { mmap(NULL, 4096, PROT_READ, MAP_SHARED, create_file(4096), 0), exit(0); }
 
 static void write_mapped_file(void) { CHECK(write(open("mapped", O_WRONLY), "b", 1) == 1); }
@@ -416,5 +444,6 @@ int main(int argument_count, char **arguments) {
     RUN(get_counter_mode); RUN(check_process_settings); RUN(check_descriptor_paths); RUN(check_copied_pages);
     RUN(check_pages_that_are_not_copies); RUN(check_overlapping_mappings); RUN(check_reads_that_never_wait);
     RUN(reopen_pipe_for_writing); RUN(remove_mapped_range); RUN(exit_with_mapping); RUN(write_mapped_file);
+    RUN(check_removal_from_private_memory); RUN(check_interval_timer); RUN(start_profiling_timer);
     while (access("/client", F_OK) == 0) pause();
 }

@@ -2,6 +2,7 @@
 
 import io
 import re
+from collections.abc import Container
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ from elftools.common.exceptions import ELFError
 from elftools.elf.constants import SH_FLAGS
 from elftools.elf.dynamic import DynamicSection
 from elftools.elf.elffile import ELFFile
+from elftools.elf.sections import NullSection, Section
 
 from forkhunt.model.errors import InputError
 
@@ -19,6 +21,20 @@ _LOADABLE_HEADER: Final = re.compile(ELF_MAGIC + rb"\x02.{11}[\x02\x03]\x00\x3e\
 _MAX_DATA_ADDRESS: Final = 1 << 30
 _RELOCATION: Final = np.dtype([("address", "<u8"), ("info", "<u8"), ("addend", "<u8")])
 _R_X86_64_RELATIVE: Final = 8
+
+
+class ElfReader(ELFFile):
+    """Ignores the reserved section 0, whose header patchelf overwrites in some of Go's executables."""
+
+    def __init__(self, content: bytes) -> None:
+        super().__init__(io.BytesIO(content))
+
+    def get_section(self, n: int, type: Container[str] | None = None) -> Section:
+        """Return section `n`, which must have one of the types in `type`."""
+        if n == 0 and type is None:
+            header = self.structs.Elf_Shdr
+            return NullSection(header.parse(bytes(header.sizeof())), "", self)
+        return super().get_section(n, type)
 
 
 class Segment(NamedTuple):
@@ -63,7 +79,7 @@ def is_loadable(content: bytes) -> bool:
 def parse_elf(content: bytes, name: str) -> Elf:
     """Parse an executable or a shared library. `name` is for error messages."""
     try:
-        file = ELFFile(io.BytesIO(content))
+        file = ElfReader(content)
         if file["e_machine"] != "EM_X86_64" or file.elfclass != 64:
             raise InputError(f"{name} is for {file['e_machine']}, expected 64-bit EM_X86_64")
         elf = _read_tables(file)
@@ -86,7 +102,7 @@ def load_address_space(content: bytes, elf: Elf) -> bytearray:
     memory = bytearray(max(segment.address + segment.file_size for segment in segments))
     for address, offset, size, _, _ in segments:
         memory[address : address + size] = content[offset : offset + size]
-    for section in ELFFile(io.BytesIO(content)).iter_sections("SHT_RELA"):
+    for section in ElfReader(content).iter_sections("SHT_RELA"):
         relocations = np.frombuffer(section.data(), _RELOCATION)
         for address, _, addend in relocations[relocations["info"] == _R_X86_64_RELATIVE].tolist():
             memory[address : address + 8] = addend.to_bytes(8, "little")

@@ -1,19 +1,17 @@
 """Finds the basic blocks of a native build's executable, and their source lines."""
 
 import hashlib
-import io
 from collections.abc import Iterator
 from inspect import getfile
 from pathlib import Path
 from typing import Any, Final
 
 import msgspec
-from elftools.elf.elffile import ELFFile
 
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.cache import get_cache_directory
 from forkhunt.files.native.archive import EXECUTABLE_PATH, unpack_build
-from forkhunt.files.native.elf import Elf, load_address_space, parse_elf
+from forkhunt.files.native.elf import Elf, ElfReader, load_address_space, parse_elf
 from forkhunt.model.build import Build
 from forkhunt.model.identity import hash_keys
 from forkhunt.runtimes.analysis_cache import load_value
@@ -57,7 +55,7 @@ def load_native_blocks(build: Build) -> NativeBlocks:
 
 
 def _find_blocks(content: bytes, elf: Elf) -> NativeBlocks:
-    file = ELFFile(io.BytesIO(content))
+    file = ElfReader(content)
     functions, rows, check_addresses = read_or_ignore(lambda: _read_debug_info(file, content, elf)) or (
         [],
         [],

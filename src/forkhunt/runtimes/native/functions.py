@@ -1,6 +1,5 @@
 """The functions of a build's executable by name, and the instructions in them that can have a hook."""
 
-import io
 import re
 from bisect import bisect_right
 from collections import defaultdict
@@ -11,9 +10,8 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Any, Final
 
 import numpy as np
-from elftools.elf.elffile import ELFFile
 
-from forkhunt.files.native.elf import Elf, load_address_space
+from forkhunt.files.native.elf import Elf, ElfReader, load_address_space
 from forkhunt.runtimes.debug_info.go_table import find_go_table
 from forkhunt.runtimes.debug_info.source_map import Function, read_or_ignore
 from forkhunt.runtimes.native.spin_loops import is_traceable
@@ -45,7 +43,7 @@ def _demangle_symbol(symbol: str) -> str:
 
 
 def _read_functions(content: bytes, elf: Elf) -> Iterator[Function]:
-    file: Any = ELFFile(io.BytesIO(content))
+    file: Any = ElfReader(content)
     if file.get_section_by_name(".go.buildinfo") and (
         table := find_go_table(load_address_space(content, elf))
     ):

@@ -14,6 +14,7 @@ from forkhunt.runtimes.native.errors import (
     CpuTimeError,
     LimitError,
     MemoryLimitError,
+    SignalError,
     StepLimitError,
     UnsupportedError,
 )
@@ -63,6 +64,21 @@ def attribute_limit(
             "to make such a step a `busy loop` of the daemon"
         )
     return ClientError(f"{error}\nlimit: {limit}")
+
+
+def describe_startup_gap(process: Process, error: ClientError) -> str | None:
+    """Return a clause on the system files that `process` lacked, if a signal ended it during its start-up.
+
+    Its node must have a new disk and no input yet, so that only its environment explains `error`. A failed
+    assertion or a division by zero does not name the file.
+    """
+    if (
+        isinstance(error, SignalError)
+        and process.is_starting
+        and (paths := process.paths.missing_system_paths)
+    ):
+        return f"after the simulator lacked {', '.join(paths)}; add what it needs to daemon.files"
+    return None
 
 
 def describe_gap(process: Process, fatal_text: str) -> str | None:

@@ -15,7 +15,7 @@ from forkhunt.runtimes.native.described import DescribedDaemon
 from forkhunt.runtimes.native.errors import ClientError, LimitError, UnsupportedError
 from forkhunt.runtimes.native.events import EventMatcher
 from forkhunt.runtimes.native.frames import FramedTransport
-from forkhunt.runtimes.native.gaps import attribute_limit, describe_gap
+from forkhunt.runtimes.native.gaps import attribute_limit, describe_gap, describe_startup_gap
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.last_height import LastHeight
@@ -71,6 +71,7 @@ class NativeNode:
         self._outbox = Outbox()
         self.console = Console(start.daemon, self._outbox)
         self._running: _Running | None = None
+        self._has_had_input = False
         # When the kernel's timer expires, in milliseconds of the monotonic clock.
         self._timer_ms: int | None = None
 
@@ -119,6 +120,8 @@ class NativeNode:
             self._image.has_endless_step |= process.is_overdue and isinstance(cause, ClientError)
         else:
             gap = describe_gap(process, self.console.get_fatal_text())
+            if gap is None and self._is_new_node(volume) and not self._has_had_input:
+                gap = describe_startup_gap(process, error)
             cause = error if gap is None else UnsupportedError(f"{error}, {gap}")
         if isinstance(cause, StepError):
             return type(cause)(self.console.describe_failure(f"{self._image.name}: {cause}"))
@@ -132,6 +135,7 @@ class NativeNode:
         if self._running is None:
             return b""
         for kind, argument, payload in inbox:
+            self._has_had_input |= kind in (abi.MESSAGE, abi.SUBMIT)
             if kind == abi.MESSAGE:
                 self._running.transport.deliver(argument, payload)
             elif kind == abi.SUBMIT:

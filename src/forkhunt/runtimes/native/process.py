@@ -34,6 +34,7 @@ from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
 from forkhunt.runtimes.native.linux.file_system import FileSystem
 from forkhunt.runtimes.native.linux.files import Device, OpenFile
 from forkhunt.runtimes.native.linux.inotify import Inotify
+from forkhunt.runtimes.native.linux.interval_timer import IntervalTimer
 from forkhunt.runtimes.native.linux.locks import Locks
 from forkhunt.runtimes.native.linux.memory import READ_WRITE, Memory
 from forkhunt.runtimes.native.linux.netlink import NetlinkSockets
@@ -189,7 +190,7 @@ class Process:
         self._memory = Memory(sandbox, descriptors, revision)
         sync_latency_ns = schedule_random.choice(_SYNC_LATENCIES_NS)
         file_system = FileSystem(sandbox, scheduler, descriptors, self._transfers, volume, sync_latency_ns)
-        paths = Paths(sandbox, descriptors, volume, file_system)
+        self.paths = paths = Paths(sandbox, descriptors, volume, file_system)
         sandbox.words[SERVES_TIME_OF_DAY] = revision >= Revision.VDSO_TIME_OF_DAY
         is_extended = revision >= Revision.NETLINK_AND_INOTIFY
         sockets_type = NetlinkSockets if is_extended else UnixSockets
@@ -201,6 +202,7 @@ class Process:
             paths,
             Locks(sandbox, scheduler, descriptors, self._transfers),
             Clocks(sandbox, scheduler, descriptors),
+            IntervalTimer(sandbox, scheduler, self._signals),
             Polling(sandbox, scheduler, descriptors),
             Sockets(sandbox, descriptors, self._transfers, network)
             if network.has_weak_model

@@ -255,7 +255,10 @@ class Memory:
 
     def sys_madvise(self, address: int, size: int, advice: int, *_: int) -> int:
         if advice == mmap.MADV_REMOVE:
-            raise DeniedCallError("MADV_REMOVE")
+            ranges = self._page_kinds.list_ranges(address, address + round_up(size))
+            if any(kind for _, _, kind in ranges) or self.mappings.find_overlapping(address, address + size):
+                raise DeniedCallError("MADV_REMOVE")
+            return -errno.EINVAL if size else 0  # Private memory has no file from which to remove pages.
         # Ignoring MADV_FREE keeps the content independent of the host's memory pressure.
         if advice == mmap.MADV_DONTNEED and size:
             if not self._is_uniform(address, address + round_up(size), is_mapped=True):

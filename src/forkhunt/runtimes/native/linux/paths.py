@@ -32,6 +32,9 @@ _STREAM_NAMES: Final = ("stdin", "stdout", "stderr")
 _DESCRIPTOR_PATH: Final = re.compile(
     r"/(?:(?:proc/self|dev)/fd/(?P<number>[0-9]{1,9})|dev/(?P<stream>stdin|stdout|stderr))(?=/|\Z)"
 )
+# Crash handlers read /proc/self, so a failure to open one of its files can be the effect of a crash.
+_SYSTEM_PATH: Final = re.compile(r"/(?:sys|proc(?!/self/))/[\w/.-]{1,100}", re.ASCII)
+_MAX_MISSING_PATH_COUNT: Final = 20
 _MAX_NAME_SIZE: Final = 255
 _MAX_SYMLINK_COUNT: Final = 40
 # Operations on the tree recurse over a path's directories.
@@ -80,6 +83,8 @@ class Paths:
         self._file_system = file_system
         self._working_directory = volume.root
         self._umask = 0o022
+        # The first system files that the process failed to open, in order.
+        self.missing_system_paths: dict[str, None] = {}
 
     def _get_start(self, number: int) -> File:
         if to_int32(number) == _AT_FDCWD:
@@ -178,10 +183,16 @@ class Paths:
         return file
 
     def sys_openat(self, number: int, address: int, flags: int, mode: int, *_: int) -> int:
-        is_exclusive, path = (
-            bool(flags & os.O_CREAT and flags & os.O_EXCL),
-            self._sandbox.read_string(address),
-        )
+        path = self._sandbox.read_string(address)
+        try:
+            return self._open_path(number, path, flags, mode)
+        except SystemCallError:
+            if _SYSTEM_PATH.fullmatch(path) and len(self.missing_system_paths) < _MAX_MISSING_PATH_COUNT:
+                self.missing_system_paths[path] = None
+            raise
+
+    def _open_path(self, number: int, path: str, flags: int, mode: int) -> int:
+        is_exclusive = bool(flags & os.O_CREAT and flags & os.O_EXCL)
         location = self._resolve_path(number, path, not (flags & os.O_NOFOLLOW or is_exclusive))
         if (description := location.description) is not None and not flags & os.O_DIRECTORY:
             never_blocks = isinstance(description, Stream) and description.peer is None

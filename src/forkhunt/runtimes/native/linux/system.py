@@ -28,7 +28,9 @@ CONSTANT_RESULTS: Final = {
     **dict.fromkeys(("sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max"), 0),
     # Language runtimes probe for these, and fall back to calls that are supported.
     **dict.fromkeys(("clone3", "rseq", "statx", "membarrier", "faccessat2", "openat2"), -errno.ENOSYS),
-    **dict.fromkeys(("close_range", "io_uring_setup", "pidfd_open"), -errno.ENOSYS),
+    **dict.fromkeys(
+        ("close_range", "io_uring_setup", "pidfd_open", "landlock_create_ruleset"), -errno.ENOSYS
+    ),
     **dict.fromkeys(("get_mempolicy", "set_mempolicy", "mbind", "pkey_mprotect"), -errno.ENOSYS),
     **dict.fromkeys(("splice", "pkey_free"), -errno.EINVAL),
     "pkey_alloc": -errno.ENOSPC,
