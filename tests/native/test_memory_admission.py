@@ -1,6 +1,5 @@
 """A run of described daemons starts only if the machine's memory can hold it."""
 
-import json
 import subprocess
 import sys
 import threading
@@ -103,6 +102,7 @@ def test_a_wrong_limit_is_refused(monkeypatch):
 @pytest.mark.slow
 def test_a_campaign_that_no_worker_can_run_says_so(run, tmp_path, monkeypatch, capsys):
     monkeypatch.setenv(LIMIT_VARIABLE, "250")
-    options = ["--data-dir", str(tmp_path / "data"), "--jobs", "1", "--duration", "10m", "--json"]
+    options = ["--data-dir", str(tmp_path / "data"), "--jobs", "1", "--duration", "10m"]
     assert run_command(["run", str(run.campaign_path), *options]) != 0
-    assert "needs 300 MiB of memory, and this machine has 250 MiB" in json.dumps(capsys.readouterr())
+    verdict = capsys.readouterr().out.partition("verdict: incomplete")[2]
+    assert "needs 300 MiB of memory, and this machine has 250 MiB" in verdict

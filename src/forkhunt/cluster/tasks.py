@@ -382,6 +382,7 @@ class Failed(Record, tag=True):
 
     With `full_directory`, that directory's disk is full. Such a failure is never submitted.
     `observations` are those of the task before it failed. `is_worker_lost`: any task there can be at fault.
+    With `is_host_error`, the machine cannot run the task, and `message` describes no bug.
     """
 
     message: str
@@ -389,6 +390,7 @@ class Failed(Record, tag=True):
     full_directory: str | None = None
     observations: Observations = Observations()
     is_worker_lost: bool = False
+    is_host_error: bool = False
 
 
 Outcome = Explored | Analyzed | Confirmed | Rechecked | Audited | Minimized | Failed

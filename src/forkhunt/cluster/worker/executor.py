@@ -112,6 +112,8 @@ class JobRunner:
                     _describe_input_error(error), is_build_error=engine is None, observations=observations
                 )
             traceback.print_exc()
+            if isinstance(error, HostError):
+                return tasks.Failed(str(error), observations=observations, is_host_error=True)
             return tasks.Failed(f"{type(error).__name__}: {error}", observations=observations)
 
     def prepare_builds(self, preparation: Preparation) -> tasks.Outcome:

@@ -77,7 +77,9 @@ def append_result(log: ReplicatedLog, check: CheckState, submission: Submission)
     """Append the records of `submission`, whose task is unfinished. They are harmless to repeat."""
     task, outcome = submission.task, submission.outcome
     if isinstance(outcome, Failed):
-        failure = Failed(outcome.message[:_MAX_MESSAGE_LENGTH], outcome.is_build_error)
+        failure = Failed(
+            outcome.message[:_MAX_MESSAGE_LENGTH], outcome.is_build_error, is_host_error=outcome.is_host_error
+        )
         log.append_record(CheckTaskFailed(check.id, task.id, submission.worker, submission.attempt, failure))
     else:
         log.append_record(_ResultWriter(log, check, submission).create_record())

@@ -133,7 +133,8 @@ def _find_missing_evidence(check: CheckState) -> Iterator[Reason]:
         # An error in loading the builds describes no bug, and is what the author of a change needs to read.
         code = "build_error" if failure.is_build_error else "quarantined"
         message = f"{summary}: {failure.message}"
-        yield Reason(code, message, summary=message if failure.is_build_error else summary)
+        is_public = failure.is_build_error or failure.is_host_error
+        yield Reason(code, message, summary=message if is_public else summary)
     if quarantined_ids:
         return
     if check.tasks:

@@ -229,9 +229,11 @@ def _find_unfinished_work(
         # A recheck can grow, and a waiver must not cover the scenarios that are added later.
         if isinstance(task, RecheckTask):
             subject += f"-{sum(map(len, state.reproductions[task.item].values()))}"
-        reason = Reason("quarantined", f"{summary}: {failures[-1].failure.message}", subject, summary)
-        is_build_error = failures[-1].failure.is_build_error
-        step = next_steps.REPLACE_BUILDS if is_build_error else next_steps.create_retry_step(campaign.id)
+        failure = failures[-1].failure
+        message = f"{summary}: {failure.message}"
+        reason = Reason("quarantined", message, subject, message if failure.is_host_error else summary)
+        retry_step = next_steps.create_retry_step(campaign.id)
+        step = next_steps.REPLACE_BUILDS if failure.is_build_error else retry_step
         yield next_steps.add_waiver_step(step.add_to(reason), campaign.id)
 
 
