@@ -12,7 +12,7 @@ from forkhunt.cli.main import run_command
 from forkhunt.files.loading import load_campaign, load_scenario
 from forkhunt.files.native.archive import pack_executable
 from forkhunt.files.plugins import load_protocol
-from forkhunt.observers.code_traces import TracingSimulator, collect_blocks, load_build_code
+from forkhunt.observers.code_traces import TracingSimulator, collect_blocks, load_build_code, trace_run
 from forkhunt.observers.native_coverage import NativeCoverage
 from forkhunt.runtimes.native.blocks import load_native_blocks
 from forkhunt.runtimes.work_clock import read_work
@@ -144,6 +144,14 @@ def test_program_that_uses_code_as_data_gets_no_coverage(tmp_path, mode, expecte
     daemon = CoveredDaemon(tmp_path, build_program(*BUILDS["c"]), mode)
     assert expected in daemon.run("plain").unavailable_reason
     assert not daemon.run("restart").executed
+
+
+def test_go_program_whose_library_generates_code_has_coverage_and_traces(tmp_path):
+    daemon = CoveredDaemon(tmp_path, build_program(*BUILDS["go-stripped"]), "generate_code")
+    assert list_comments(GO_SOURCE, daemon.run("plain").executed) == ["always"]
+    assert daemon.simulator.runtimes["a"].image.has_generated_code
+    scenario = daemon.scenarios["restart"]
+    assert trace_run(daemon.simulator, scenario, daemon.simulator.run(scenario))
 
 
 def test_failure_that_a_breakpoint_causes_is_not_reported(tmp_path):

@@ -60,6 +60,7 @@ def test_finding_of_a_daemon_with_a_slow_start_up_has_only_its_minimized_form(tm
     candidate = attach_inputs(simulator, create_reproduction(*hit))
     analysis = engine.analyze(candidate, ())
     assert analysis.original == analysis.minimized
+    assert (analysis.cause.locations, analysis.cause.traced_lines) == ((), ())
     assert analysis.original.atom_count < candidate.atom_count
     assert candidate.scenario in engine.take_observations().hit_scenarios
 

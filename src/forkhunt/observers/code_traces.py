@@ -25,6 +25,7 @@ from forkhunt.model.identity import hash_keys
 from forkhunt.model.scenario import Crash, Scenario
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.runtimes.analysis_cache import load_value
+from forkhunt.runtimes.descriptions import has_slow_startup
 from forkhunt.runtimes.interface import StepError
 from forkhunt.runtimes.native.blocks import load_native_blocks
 from forkhunt.runtimes.native.runtime import NativeRuntime
@@ -156,13 +157,13 @@ def load_build_code(simulator: Simulator, name: str) -> BuildCode:
 
 
 def _list_traceable_builds(simulator: Simulator, names: Collection[str | None]) -> list[str]:
-    """Return those of `names`, which have run, that are native, have blocks, and generate no code."""
+    """Return those of `names`, which have run, that are native, have blocks, and are no interpreter."""
     return [
         name
         for name, runtime in simulator.origin.runtimes.items()
         if name in names
         and isinstance(runtime, NativeRuntime)
-        and not runtime.image.has_generated_code
+        and not runtime.image.is_interpreter
         and load_build_code(simulator, name).lines.blocks
     ]
 
@@ -201,6 +202,9 @@ class TracingSimulator(Simulator):
 
 def trace_run(simulator: Simulator, scenario: Scenario, result: RunResult) -> TracingSimulator | None:
     """Return a simulator whose first run is `scenario`, if its builds give `result` with breakpoints too."""
+    # Its runs for the common blocks end during the start-up, so nearly all of its code would be suspect.
+    if has_slow_startup(simulator.origin.runtimes.values()):
+        return None
     crashes = (rule for rule in scenario.rules if isinstance(rule, Crash))
     names = {*scenario.clients, *(rule.client for rule in crashes)}
     if not (traced_names := _list_traceable_builds(simulator, names)):

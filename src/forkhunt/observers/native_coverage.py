@@ -68,7 +68,7 @@ class NativeCoverage:
     def list_measurable_builds(self) -> set[str]:
         """Return the builds that are not known to be without coverage."""
         names = self._runtimes.keys() - self._unavailable_reasons.keys()
-        return {name for name in names if not self._runtimes[name].image.has_generated_code}
+        return {name for name in names if not self._runtimes[name].image.is_interpreter}
 
     def get_coverage(self) -> Coverage:
         """Return all that the selected campaign has executed in this process."""
@@ -107,7 +107,7 @@ class NativeCoverage:
         """Prepare the builds of `names`, which have run. Return whether any got breakpoints."""
         new_names = [name for name in names if name not in self._trackers]
         for name in new_names:
-            if self._runtimes[name].image.has_generated_code:
+            if self._runtimes[name].image.is_interpreter:
                 self._disable(name, _GENERATES_CODE)
                 continue
             self._trackers[name] = _BuildTracker(load_build_code(self._simulator, name))

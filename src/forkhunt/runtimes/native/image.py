@@ -100,6 +100,14 @@ class ExecutableImage:
         }
         self.get_program(EXECUTABLE_PATH)
 
+    @property
+    def is_interpreter(self) -> bool:
+        """Whether the executable has shown that it compiles the daemon's code at run time, as the JVM does.
+
+        In a Go program, generated code is that of a library, such as one for signatures.
+        """
+        return self.has_generated_code and EXECUTABLE_PATH not in self.go_programs
+
     @cached_property
     def function_table(self) -> FunctionTable:
         """The functions of the build's executable."""
