@@ -10,4 +10,4 @@ the reruns that its builds owe, and the load adds hits of its frequent bug at a 
 
 Reading the test showed a second way to fail, which no run has had. A fake latent bug fired in one scenario of 100,000, so one of the several hundred reruns could block the builds before they were `clean`.
 
-**Change.** With fake builds, the fault now requires `clean`, within the timeout of 180 s that all other waits have. A fake latent bug shows only in its witness. The long form, which has real builds, is unchanged.
+**Change.** With fake builds, the fault now requires `clean`, within the timeout of 180 s that all other waits have. A fake latent bug shows only in its witness. The first workload of the long form has real builds, and is unchanged. The second has fake builds, so both changes apply to it.

@@ -1,6 +1,7 @@
 """A storage node restarts while another is down, and a machine is replaced while the others run."""
 
 import hashlib
+import json
 import shutil
 import socket
 import sqlite3
@@ -13,12 +14,14 @@ from storage_harness import DirectCluster, generate_chunks
 from test_storage_faults import restart_coordinators
 
 from forkhunt.cluster import config, records
+from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.coordinator.replication import quorum
 from forkhunt.cluster.entries import encode_entry
 from forkhunt.cluster.storage import exclusion, node
 from forkhunt.cluster.storage.log_store import DATABASE_NAME
 from forkhunt.cluster.storage.messages import PullRequest
 from forkhunt.cluster.streams import Entry
+from forkhunt.model.errors import UnavailableError
 
 pytestmark = pytest.mark.slow
 
@@ -235,6 +238,21 @@ def test_machine_with_another_address_replaces_a_node_while_the_others_run(clust
     cluster.start_nodes("storage-1")
     cluster.wait_until_ready()
     assert len(cluster.list_finding_ids()) == 2
+
+
+def test_running_command_follows_a_replaced_coordinator(cluster, tmp_path_factory, monkeypatch):
+    monkeypatch.setattr(config, "RELOAD_INTERVAL_S", 0)
+    directory = tmp_path_factory.mktemp("client")
+    shutil.copytree(cluster.directory / "tls", directory / "tls")
+    file = json.loads((cluster.directory / config.CONFIG_NAME).read_text())
+    old_address, new_address, _ = file["coordinators"]
+    (directory / config.CONFIG_NAME).write_text(json.dumps(file | {"coordinators": [old_address]}))
+    client = ClusterClient(config.Cluster(directory), "admin")
+    cluster.stop_nodes("coordinator-0")
+    with pytest.raises(UnavailableError):
+        client.list_campaigns()
+    (directory / config.CONFIG_NAME).write_text(json.dumps(file | {"coordinators": [new_address]}))
+    assert client.list_campaigns() == []
 
 
 def test_invalid_file_keeps_the_previous_addresses(cluster, monkeypatch, caplog):

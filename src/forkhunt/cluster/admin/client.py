@@ -4,14 +4,15 @@ import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Final, TypeVar
+from ssl import SSLContext
+from typing import Final, NamedTuple, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
 
 from forkhunt.cluster import api, check_api
 from forkhunt.cluster.admin.hedging import HedgedCaller
-from forkhunt.cluster.config import Cluster
+from forkhunt.cluster.config import Cluster, Endpoint
 from forkhunt.cluster.event_api import EventPage
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.cluster.transport.pool import ConnectionPool
@@ -43,6 +44,17 @@ class _FileBody:
                 yield chunk
 
 
+class _Connections(NamedTuple):
+    addresses: list[Endpoint]
+    pools: list[ConnectionPool]
+    caller: HedgedCaller
+
+
+def _create_connections(tls: SSLContext, addresses: list[Endpoint]) -> _Connections:
+    pools = [ConnectionPool(tls, address, "coordinator") for address in addresses]
+    return _Connections(addresses, pools, HedgedCaller(pools))
+
+
 class ClusterClient:
     """Every request is idempotent, so one that is slow is also sent to the next coordinator.
 
@@ -51,11 +63,10 @@ class ClusterClient:
     """
 
     def __init__(self, cluster: Cluster, identity: str, token_path: Path | None = None):
-        tls = cluster.create_tls_context(identity)
+        self._cluster, self._tls = cluster, cluster.create_tls_context(identity)
         self.directory = cluster.directory
         self._tokens = TokenStore(token_path)
-        self._coordinators = [ConnectionPool(tls, address, "coordinator") for address in cluster.coordinators]
-        self._caller = HedgedCaller(self._coordinators)
+        self._connections = _create_connections(self._tls, cluster.coordinators)
 
     def get_verdict(self, campaign: str) -> api.Verdict:
         """Return the verdict of a campaign."""
@@ -218,9 +229,16 @@ class ClusterClient:
         self, method: str, path: str, body: bytes | _FileBody | None, timing: tuple[float, float]
     ) -> bytes:
         timeout_s, hedge_delay_s = timing
+        connections = self._connections
+        # A command that waits for days outlasts the replacement of a machine.
+        addresses = [
+            self._cluster.get_address("coordinator", index) for index in range(len(connections.pools))
+        ]
+        if addresses != connections.addresses:
+            connections = self._connections = _create_connections(self._tls, addresses)
         # The first coordinator schedules: writes wake it at once, and reads stay clear of its load.
-        pools = self._coordinators[::-1] if method == "GET" else self._coordinators
-        return self._caller.call_servers(
+        pools = connections.pools[::-1] if method == "GET" else connections.pools
+        return connections.caller.call_servers(
             pools, lambda pool: pool.send_request(method, path, body, timeout_s, self._tokens), hedge_delay_s
         )
 
