@@ -9,6 +9,7 @@ numbers and totals of that hour. A check has only its first and last record: the
 """
 
 import argparse
+import asyncio
 import hashlib
 import itertools
 import math
@@ -35,6 +36,7 @@ from forkhunt.cluster.coordinator.scheduling.planner import compute_unit_id
 from forkhunt.cluster.coordinator.state import reruns
 from forkhunt.cluster.entries import encode_entry, get_payload_data
 from forkhunt.cluster.storage.log_store import LogStore
+from forkhunt.cluster.storage.sealing import Sealer
 from forkhunt.cluster.storage.server import CHECKPOINT_NAME
 from forkhunt.cluster.streams import Entry
 from forkhunt.model import work
@@ -156,8 +158,22 @@ class History(MemoryCluster):
             self.add_hours(campaign, first_cause, RELEASE_HOURS, arguments)
             self.save_record(records.CampaignClosed(campaign, "duration", 3600 * RELEASE_HOURS, 0, True))
             self.run_until_idle(self.run_task)
+            if arguments.fixes:
+                campaign = self.add_fixed_release(f"release {index}")
             self.add_checks(campaign, arguments.checks // arguments.releases)
             print(f"candidate {index}: {len(self.log.records):,} records", file=sys.stderr)
+
+    def add_fixed_release(self, name: str) -> str:
+        """Add a release that is `clean` once an admin has waived the omitted hits of its candidate."""
+        campaign = self.start_release(name, scenario_limit=tuning.MIN_SCENARIO_LIMIT)
+        self.run_checks(campaign)
+        self.run_until_idle(self.run_task, RERUN_EXECUTOR_COUNT)
+        key = self.get_builds(campaign).digest_key
+        for reason in self.get_status(campaign).verdict.reasons:
+            assert reason.code == "omitted_hits", reason
+            waiver = api.Decision(reason.subject, "waive", reason.subject, key, "a reason", "admin", self.now)
+            self.save_record(records.DecisionMade(waiver))
+        return campaign
 
     def get_builds(self, campaign: str):
         return self.state.builds[self.state.campaigns[campaign].build_set]
@@ -263,6 +279,8 @@ def write_store(directory: Path, arguments: argparse.Namespace) -> None:
         while batch := list(itertools.islice(entries, 2000)):
             store.append_entries(batch)
         store.set_disk_state("complete")
+        # Otherwise each node would start with the migration of an old store.
+        asyncio.run(Sealer(store).seal_entries(is_forced=True))
 
 
 def add_store_options(parser: argparse.ArgumentParser) -> None:
@@ -277,6 +295,7 @@ def add_store_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--releases", type=int, default=0, help="earlier campaigns of 72 hours, each with bugs"
     )
+    parser.add_argument("--fixes", action="store_true", help="a clean release follows each of those")
     parser.add_argument("--checks", type=int, default=0, help="of pull requests, between those releases")
     parser.add_argument("--store", type=Path, help="copy what fleet_store.py wrote with the same options")
     parser.add_argument("--recent-units", type=int, default=2000)

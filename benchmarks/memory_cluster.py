@@ -17,6 +17,7 @@ from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.checks.results import append_result
 from forkhunt.cluster.coordinator.checks.verdict import describe_check
 from forkhunt.cluster.coordinator.gate import gate
+from forkhunt.cluster.coordinator.gate.skipped_hits import list_skipped_hits
 from forkhunt.cluster.coordinator.http import views
 from forkhunt.cluster.coordinator.scheduling import policy
 from forkhunt.cluster.coordinator.scheduling.results import ResultRecorder, save_confirmed_occurrences
@@ -87,8 +88,11 @@ class MemoryCluster:
     def start_campaign(self, spec: api.CampaignSpec) -> str:
         ids, sequence_number = (spec.get_id(), spec.build_set.get_id()), len(self.state.campaigns) + 1
         replays = create_release_tasks(self.state, spec.build_set)
+        clean_keys = gate.list_clean_keys(self.state, spec.build_set.protocol)
+        skipped_hits = list_skipped_hits(self.state, spec.build_set, clean_keys)
+        fields = {"tasks": replays, "clean_keys": clean_keys, "skipped_hits": skipped_hits}
         self.save_record(
-            records.CampaignStarted(*ids, spec, "admin", self.now, None, sequence_number, tasks=replays)
+            records.CampaignStarted(*ids, spec, "admin", self.now, None, sequence_number, **fields)
         )
         return ids[0]
 

@@ -242,7 +242,7 @@ class CampaignCoverage(Struct):
 class Verdict(Struct):
     """`findings` holds the first ids of the `finding_count` findings that reproduce on the builds.
 
-    `dropped_hit_count` counts the hits, in any campaign of the protocol, that were not kept for reruns.
+    `dropped_hit_count` counts the hits, in any campaign of the protocol, that these builds do not rerun.
     """
 
     verdict: VerdictName

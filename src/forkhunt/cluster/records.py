@@ -113,6 +113,8 @@ class CampaignStarted(BaseRecord):
     initial_evidence_count: int = 0
     # The campaign of the release with which its code is compared (gate/evidence.py).
     base: str = ""
+    # The id, start and end of each range of a segment that its builds do not owe (gate/skipped_hits.py).
+    skipped_hits: tuple[tuple[str, int, int], ...] = ()
 
 
 class CampaignLabeled(BaseRecord):

@@ -173,6 +173,8 @@ MAX_HITS_PER_CAUSE: Final = 4096
 RESERVED_HITS_PER_CLASS: Final = 32
 # Those bounds apply only once a build set has kept this many hits. Other build sets then need a waiver.
 MAX_KEPT_HITS: Final = 100_000
+# After that waiver and their retirement, new builds can skip all but this many hits of each segment.
+MIN_RERUN_HITS_PER_SEGMENT: Final = 1024
 # Once a campaign has this many hits, a small fleet too sends only some samples of each class.
 MAX_UNTHINNED_HITS: Final = 100_000
 # A worker requests the payloads of a rerun one after the other.

@@ -127,7 +127,8 @@ def list_clean_keys(state: CoordinatorState, protocol: str) -> tuple[str, ...]:
 
 
 def _count_dropped_hits(state: CoordinatorState, builds: BuildState) -> int:
-    count = regression_set.get_regression_set(state, builds).unkept_count + builds.dropped_hit_count
+    count = regression_set.get_regression_set(state, builds).unkept_count
+    count += builds.dropped_hit_count + builds.skipped_hit_count
     for origin in reruns.find_origins(state, builds):
         omission = reruns.find_omission(state, origin)
         count += origin.dropped_hit_count + (omission.hit_count if omission and omission.waiver else 0)

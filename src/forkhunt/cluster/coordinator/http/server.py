@@ -18,6 +18,7 @@ from forkhunt.cluster.coordinator.checks.replays import create_release_tasks
 from forkhunt.cluster.coordinator.gate import evidence, gate
 from forkhunt.cluster.coordinator.gate.later_campaigns import count_evidence, find_later_campaigns
 from forkhunt.cluster.coordinator.gate.shared_verdicts import SharedVerdicts
+from forkhunt.cluster.coordinator.gate.skipped_hits import list_skipped_hits
 from forkhunt.cluster.coordinator.http import access, decisions, pruning, validation, views
 from forkhunt.cluster.coordinator.http.campaign_list import CampaignQuery, read_statuses, select_campaigns
 from forkhunt.cluster.coordinator.http.checks import CheckServer
@@ -348,6 +349,7 @@ class Coordinator:
                     clean_keys=clean_keys,
                     base=evidence.find_base(self.state, spec.build_set, clean_keys),
                     initial_evidence_count=count_evidence(self.state, known) if known else 0,
+                    skipped_hits=list_skipped_hits(self.state, spec.build_set, clean_keys),
                 )
             )
             if labels != Labels():

@@ -232,6 +232,9 @@ def _start_campaign(state: CoordinatorState, record: records.CampaignStarted) ->
         state.builds[builds.id] = builds
         state.regression_sets.setdefault(build_set.protocol, RegressionSet())
         rechecks.update_rechecks(state, [builds], state.reproductions)
+    if record.skipped_hits:
+        with retirement.open_builds(state, builds := state.builds[record.build_set]):
+            reruns.skip_hits(builds, record.skipped_hits)
     retirement.update_retirement(state, state.builds[record.build_set])
 
 

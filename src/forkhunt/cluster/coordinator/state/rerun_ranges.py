@@ -55,9 +55,12 @@ def group_ranges(task_ids: Iterable[str]) -> dict[str, list[RerunRange]]:
 
 
 def get_covered(builds: BuildState, segment_id: str, ranges: Iterable[RerunRange] = ()) -> IntervalSet:
-    """Return a new set of the scenarios of a segment that `builds` has run, or that are in `ranges`."""
+    """Return a new set of the scenarios of a segment that `builds` has run or skips, or of `ranges`."""
     completed = builds.rerun_cursor.get(segment_id)
     covered = IntervalSet(list(completed.bounds) if completed else [])
+    if skipped := builds.skipped_hits.get(segment_id):
+        for start, end in zip(skipped.bounds[::2], skipped.bounds[1::2], strict=True):
+            covered.add_interval(start, end)
     for item in ranges:
         covered.add_interval(item.start, item.end)
     return covered

@@ -43,11 +43,13 @@ def _find_open_segments(state: CoordinatorState, builds: BuildState) -> Iterator
     segments, activity = get_regression_set(state, builds).segments, state.get_activity()
     saved = [other.saved for other in state.get_equivalent_builds(builds.id) if other.saved]
     for segment_id in activity.list_segments_to_visit(builds):
-        segment, completed = segments[segment_id], builds.rerun_cursor.get(segment_id)
+        segment = segments[segment_id]
         # Blocked builds skip the hits of their own findings. Two of them would also derive further hits from
         # each other's for ever.
         is_known = saved and (segment.kind == "derived_hits" or any(segment.finding in ids for ids in saved))
-        is_completed = completed and completed.has_interval(0, segment.length)
+        is_completed = segment_id in builds.rerun_cursor and (
+            rerun_ranges.get_covered(builds, segment_id).has_interval(0, segment.length)
+        )
         if is_known or is_completed or segment.origin == builds.id or not is_required(state, segment):
             activity.close_segment(builds, segment_id)
         else:
@@ -61,7 +63,7 @@ def _count_open_scenarios(state: CoordinatorState, builds: BuildState) -> Iterat
     quarantined = rerun_ranges.group_ranges(builds.quarantined)
     for segment_id, segment in _find_open_segments(state, builds):
         count = segment.length
-        if segment_id in builds.rerun_cursor or segment_id in quarantined:
+        if any(segment_id in table for table in (builds.rerun_cursor, builds.skipped_hits, quarantined)):
             covered = rerun_ranges.get_covered(builds, segment_id, quarantined.get(segment_id, ()))
             count = sum(map(len, covered.list_gaps(count)))
         if count:
@@ -213,6 +215,13 @@ def complete_range(builds: BuildState, item: RerunRange) -> None:
     for failed in rerun_ranges.group_ranges(builds.failures).get(item.segment, ()):
         if rerun_ranges.is_completed(builds, failed):
             builds.remove_task(failed.format_task_id(builds))
+
+
+def skip_hits(builds: BuildState, ranges: Iterable[tuple[str, int, int]]) -> None:
+    """Record that `builds` does not owe `ranges`, each with the id of its segment, a start and an end."""
+    for segment_id, start, end in ranges:
+        repeated_count = builds.skipped_hits.setdefault(segment_id, IntervalSet()).add_interval(start, end)
+        builds.skipped_hit_count += end - start - repeated_count
 
 
 def find_current_keys(state: CoordinatorState) -> set[str]:

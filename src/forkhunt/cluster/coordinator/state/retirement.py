@@ -32,7 +32,7 @@ class _CampaignFields(Struct):
     coverage: dict[str, CoverageHistory]
 
 
-class _BuildFields(Struct):
+class _BuildFields(Struct, omit_defaults=True):
     """The bulky fields of a `BuildState`, under their names there."""
 
     rechecks: dict[str, Recheck]
@@ -41,6 +41,7 @@ class _BuildFields(Struct):
     class_counts: dict[str, int]
     task_hits: dict[str, dict[str, int]]
     consecutive_duplicate_counts: dict[str, int]
+    skipped_hits: dict[str, IntervalSet] = {}
 
 
 class _PackedBuilds(Struct):

@@ -226,6 +226,9 @@ class BuildState(Struct):
     # By segment id: the scenarios of the regression set that it has run. They are `rerun_scenario_count`.
     rerun_cursor: dict[str, IntervalSet] = {}
     rerun_scenario_count: int = 0
+    # By segment id: the scenarios of `CampaignStarted.skipped_hits`.
+    skipped_hits: dict[str, IntervalSet] = {}
+    skipped_hit_count: int = 0
     # In parts.
     completed_rerun_count: int = 0
     # By the id of the analysis: the origin of each divergence in a rerun that has no cause yet.
