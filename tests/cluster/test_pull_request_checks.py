@@ -25,6 +25,7 @@ from forkhunt.cluster.coordinator.checks.plan import CheckPlanner
 from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.cluster.transport.errors import RequestError
 from forkhunt.files.bundle import read_bundle
+from forkhunt.model.campaign import Labels
 from forkhunt.model.work import Analysis, ExploreResult, Observations, SharedHit
 
 pytestmark = pytest.mark.slow
@@ -105,6 +106,18 @@ def test_checker_gets_a_bundle_and_a_log_that_describes_no_bug(cluster, base, tm
     assert "has the bug" not in output.out + output.err
     path, *_ = (tmp_path / "bundles").iterdir()
     assert (read_bundle(path).cause.signature, set(read_bundle(path).builds)) == ("new", {"alpha", "beta"})
+
+
+def test_output_names_the_base_and_the_owner_of_each_reason(cluster, capsys):
+    cluster.start_worker("worker-0")
+    base = cluster.start_campaign(scenario_limit=8, labels=Labels("nightly 7"))
+    assert run_command(list_arguments(cluster.directory, base, FREQUENT_BUG, "--fail-fast")) == 1
+    lines, [status] = capsys.readouterr().out.splitlines(), cluster.admin.list_checks()
+    assert lines[0] == f"{status.id} against {base} (nightly 7)"
+    assert lines[-2:] == [
+        "    owner: the alpha team, to fix each bug that a bundle replays",
+        f"    next: forkhunt checks show {status.id} --bundle-dir bundles",
+    ]
 
 
 def test_bug_that_the_base_has_too_passes_and_blocks_the_base(cluster):

@@ -81,6 +81,8 @@ class CheckStatus(Struct):
     scenario_count: int = 0
     replayed_count: int = 0
     task_counts: dict[str, int] = {}
+    # The name that the base had when the check started.
+    base_name: str | None = None
 
 
 class CheckList(Struct):

@@ -17,7 +17,7 @@ class NextStep(NamedTuple):
 
     owner: str
     action: str
-    command: str
+    command: str | None = None
 
     def add_to(self, reason: Reason) -> Reason:
         """Return `reason` with this step."""
@@ -61,6 +61,23 @@ def create_retry_step(campaign: str) -> NextStep:
     """Return the step for tasks of `campaign` that have failed."""
     action = "remove the cause of the failures, which the workers' logs show, and retry the tasks"
     return NextStep(OPERATOR, action, f"forkhunt campaign start {campaign}")
+
+
+def add_check_step(reason: Reason, check: str, clients: Iterable[str]) -> Reason:
+    """Return the `reason` of a check that replaces the builds `clients`, with its next step."""
+    team, show = format_teams(clients), f"forkhunt checks show {check}"
+    steps = {
+        "open": NextStep(OPERATOR, "keep workers running until the check ends", show),
+        "cancelled": NextStep(team, "run the check again, unless a newer one replaces it"),
+        "finding": NextStep(team, "fix each bug that a bundle replays", f"{show} --bundle-dir bundles"),
+        "build_error": NextStep(team, "correct the build, and run the check again"),
+        "quarantined": NextStep(OPERATOR, "remove the cause of the failures, which the workers' logs show"),
+        "minimum": NextStep(team, "check that the build finalizes values, and give the check more budget"),
+        "rejected": NextStep(team, "keep the build within the simulator's limits"),
+        "unreproduced": NextStep(team, "rule out a nondeterministic build, and run the check again"),
+    }
+    code = "unreproduced" if reason.code == "unconfirmed" else reason.code
+    return steps.get(code, NextStep(team, "run the check again")).add_to(reason)
 
 
 def create_fix_step(campaign: str, item: str, clients: tuple[str, ...], *, is_tie: bool) -> NextStep:

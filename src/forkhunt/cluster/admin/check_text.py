@@ -6,6 +6,7 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.cluster.admin.reasons import CauseGroup, format_step
 from forkhunt.cluster.admin.redaction import HIDDEN_TEXT, redact_reason
 from forkhunt.cluster.api import format_report_title
 from forkhunt.cluster.check_api import CheckItem, CheckStatus, ItemStatus
@@ -44,15 +45,17 @@ def format_check_line(status: CheckStatus) -> str:
 
 
 def format_check(status: CheckStatus, bundles: Mapping[str, Path]) -> str:
-    """Return the report on a check, which ends with its verdict. `bundles` are by item id."""
-    lines = [f"{status.id} against {status.spec.base}", format_check_progress(status)]
+    """Return the report on a check, with its verdict last. `bundles` are by item id."""
+    name = f" ({status.base_name})" if status.base_name else ""
+    lines = [f"{status.id} against {status.spec.base}{name}", format_check_progress(status)]
     for item in status.items:
         lines += [_format_item(item), *(f"  {bundles[key]}" for key in [item.id] if key in bundles)]
-    if status.verdict == "failed" and not bundles:
-        lines.append(f"next: forkhunt checks show {status.id} --bundle-dir bundles")
-    return "\n".join(
-        [*lines, f"verdict: {status.verdict}", *(f"  {item.message}" for item in status.reasons)]
-    )
+    lines.append(f"verdict: {status.verdict}")
+    for reason in status.reasons:
+        # The next command of a failed check only writes the bundles.
+        group = CauseGroup(structs.replace(reason, command=None) if bundles else reason, [])
+        lines += [f"  {reason.message}", *(f"    {line}" for line in format_step(group))]
+    return "\n".join(lines)
 
 
 def _format_item(item: CheckItem) -> str:

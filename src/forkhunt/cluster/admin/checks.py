@@ -17,6 +17,7 @@ from forkhunt.cluster.api import BuildReference, Reason
 from forkhunt.cluster.check_api import CHECK_PREFIX, CheckSpec, CheckStatus
 from forkhunt.cluster.coordinator.http.health import get_node_statuses
 from forkhunt.cluster.host import disk
+from forkhunt.cluster.next_steps import CHECK_CLUSTER
 from forkhunt.files.build_settings import apply_settings
 from forkhunt.files.bundle import BUNDLE_SUFFIX
 from forkhunt.model.build import Build
@@ -60,9 +61,8 @@ def wait_for_verdict(
         try:
             status, answered_at = get_status(), time.monotonic()
         except UnavailableError as error:
-            status = structs.replace(
-                status, verdict="unavailable", reasons=[Reason("unavailable", str(error))]
-            )
+            reason = CHECK_CLUSTER.add_to(Reason("unavailable", str(error)))
+            status = structs.replace(status, verdict="unavailable", reasons=[reason])
     return status
 
 

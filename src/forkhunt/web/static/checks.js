@@ -5,12 +5,16 @@ import { formatCount, formatDate, formatDuration } from "./format.js";
 
 const ITEM_STATUSES = { new: "new", base: "also in the base", pending: "triage unfinished" };
 
+function formatReason({ message, owner, action }) {
+  return owner ? `${message} (owner: ${owner}, to ${action})` : message;
+}
+
 function createOutcome({ items, reasons, verdict, finished_at: finishedAt }) {
   const causes = items.map(({ kind, clients, status, summary }) => {
     const title = clients.length ? `${kind} in ${clients.join(" or ")}` : kind;
     return `${title} (${ITEM_STATUSES[status]}): ${summary}`;
   });
-  const messages = finishedAt !== null && verdict === "incomplete" ? reasons.map(({ message }) => message) : [];
+  const messages = finishedAt !== null && verdict === "incomplete" ? reasons.map(formatReason) : [];
   return createElement("div", ...[...causes, ...messages].map((text) => createElement("div", text)));
 }
 
@@ -20,7 +24,7 @@ function createRow(check) {
     createBadge(check.finished_at === null ? "running" : check.verdict),
     createElement("code", check.id),
     [check.actor, spec.change].filter(Boolean).join(", "),
-    Object.keys(spec.builds).join(", "),
+    `${Object.keys(spec.builds).join(", ")} against ${check.base_name ?? spec.base}`,
     formatDate(check.started_at),
     createOutcome(check),
     `${formatDuration(check.budget_cpu_seconds)} of ${formatDuration(spec.budget_s)}`,

@@ -15,6 +15,7 @@ from forkhunt.cluster.check_api import CheckItem, CheckStatus, ItemStatus
 from forkhunt.cluster.check_records import CheckAdvanced, CheckFinished, StoredItem
 from forkhunt.cluster.coordinator import tuning
 from forkhunt.cluster.coordinator.state.checks import CheckState, CheckTable
+from forkhunt.cluster.next_steps import add_check_step
 from forkhunt.cluster.tasks import get_kind
 from forkhunt.model.campaign import GateOptions
 
@@ -58,18 +59,20 @@ def is_check_over(check: CheckState) -> bool:
 def describe_check(check: CheckState) -> CheckStatus:
     """Return the status of the running `check`."""
     start = check.start
+    reason = Reason("open", "the check has not finished; it advances only while it has workers")
     return CheckStatus(
         start.id,
         start.spec,
         start.actor,
         start.started_at,
-        reasons=[Reason("open", "the check has not finished; it advances only while it has workers")],
+        reasons=[add_check_step(reason, start.id, start.spec.builds)],
         items=_list_items(check),
         budget_cpu_seconds=round(check.budget_seconds, 3),
         cpu_seconds=round(check.budget_seconds + check.triage_seconds + check.setup_seconds, 3),
         scenario_count=check.statistics.scenario_count + check.replayed_count,
         replayed_count=check.replayed_count,
         task_counts=dict(Counter(map(get_kind, check.list_runnable_tasks()))),
+        base_name=start.base.labels.name,
     )
 
 
@@ -84,6 +87,7 @@ def finish_check(check: CheckState, unix_time: float, cancellation: str | None =
     else:
         status.reasons = sorted(_find_missing_evidence(check), key=lambda item: (item.code, item.message))
         status.verdict = "incomplete" if status.reasons else "passed"
+    status.reasons = [add_check_step(reason, check.id, status.spec.builds) for reason in status.reasons]
     return CheckFinished(status, check.build_set, tuple(new_items))
 
 
