@@ -12,6 +12,7 @@ import argparse
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from math import inf
 from pathlib import Path
 from typing import Final
 
@@ -45,6 +46,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="one trial for each")
     parser.add_argument("--parallel-trials", type=int, default=1, help="of real bugs, each with --jobs")
+    parser.add_argument("--timeout", type=float, default=inf, help="of a real bug's trial, in wall seconds")
     parser.add_argument("--bugs", nargs="+", metavar="NAME", help="only these real or Ethereum bugs")
     parser.add_argument("--forkhunt", type=Path, help="another checkout's executable, to run the campaigns")
     parser.add_argument("--search", default="", metavar="TOML", help="search settings: 'stages.lift = 0'")
@@ -79,7 +81,12 @@ def _score_real_bugs(bugs: list[RealBug], arguments: argparse.Namespace) -> None
         raise SystemExit(f"unknown bug {min(unknown)!r}; expected {', '.join(bug.name for bug in bugs)}")
     budget_s = arguments.core_hours * 3600
     settings = TrialSettings(
-        arguments.builds_dir, budget_s, arguments.jobs, arguments.forkhunt, arguments.search
+        arguments.builds_dir,
+        budget_s,
+        arguments.jobs,
+        arguments.forkhunt,
+        arguments.search,
+        arguments.timeout,
     )
     bugs = [bug for bug in bugs if not arguments.bugs or bug.name in arguments.bugs]
     for bug in bugs if "build" in arguments.steps else ():

@@ -32,7 +32,7 @@ PANIC = create_result("panic at index 7")
         (PANIC, PASS, PASS, "saved"),
         (PASS._replace(divergences=("a fork",)), PASS, PASS, "saved"),
         (PANIC, SHIFTED_PASS, PASS, "saved"),
-        (PASS, PASS, PASS, "no safety symptom"),
+        (PASS, PASS, PASS, "no symptom"),
         # The next release fixed this bug too, but it is not the one that the patch fixes.
         (PANIC, create_result("panic at index 8"), PASS, "other bug"),
         (PANIC, PASS, PANIC, "fails on the fixed release"),
@@ -44,6 +44,24 @@ PANIC = create_result("panic at index 7")
 def test_scenario_counts_only_if_the_patch_alone_removes_its_symptom(affected, patched, fixed, expected):
     results = {"affected": affected, "patched": patched, "fixed": fixed}
     assert attribute_scenario(lambda role, scenario: results[role], SCENARIO) == expected
+
+
+@pytest.mark.parametrize(
+    ("halting_roles", "recovers", "expected"),
+    [
+        ({"affected"}, False, "saved"),
+        ({"affected"}, True, "no symptom"),
+        ({"affected", "patched"}, False, "other bug"),
+        ({"affected", "fixed"}, False, "fails on the fixed release"),
+    ],
+)
+@pytest.mark.parametrize("ending", ["stall", "lag"])
+def test_halt_counts_if_it_outlasts_a_longer_timeout(ending, halting_roles, recovers, expected):
+    def run(role, scenario):
+        has_recovered = recovers and scenario != SCENARIO
+        return create_result(ending=ending) if role in halting_roles and not has_recovered else PASS
+
+    assert attribute_scenario(run, SCENARIO) == expected
 
 
 @pytest.mark.parametrize("period", [2, 3, 7, 1000])

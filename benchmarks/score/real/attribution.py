@@ -19,10 +19,11 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.model.failures import mask_values
 from forkhunt.model.scenario import Crash, Match, Partition, Pause, Rule, Scenario, Submit
 from forkhunt.model.scenario_codec import decode_scenario
-from forkhunt.simulator.result import RunResult
+from forkhunt.simulator.result import ClientFailure, RunResult
 from forkhunt.simulator.simulator import Simulator, create_simulator
+from forkhunt.triage.detection.stalls import extend_timeout, is_stalled
 
-Attribution = Literal["saved", "no safety symptom", "other bug", "fails on the fixed release", "unconfirmed"]
+Attribution = Literal["saved", "no symptom", "other bug", "fails on the fixed release", "unconfirmed"]
 Runner = Callable[[Role, Scenario], RunResult]
 
 MAX_SEED_COUNT: Final = 96
@@ -32,6 +33,8 @@ _MAX_EMPTY_SEED_COUNT: Final = 32
 _MAX_PATCHED_COUNT: Final = 3
 # The test is repeated after each seed, so about 0.6% of the forms that a patch does not affect pass it.
 SIGNIFICANCE_LEVEL: Final = 0.005
+_RECOVERY_TIMEOUT_MS: Final = 60_000
+_HALT_MESSAGE: Final = "halt"
 
 
 def list_symptoms(result: RunResult) -> set[str]:
@@ -39,6 +42,16 @@ def list_symptoms(result: RunResult) -> set[str]:
     symptoms = {mask_values(failure.message.partition("\n")[0]) for failure in result.failures}
     symptoms |= {violation.rule for violation in result.violations}
     return symptoms | ({"fork"} if result.divergences or result.contradictions else set())
+
+
+def _run_with_halts(run: Runner, role: Role, scenario: Scenario) -> RunResult:
+    """Like `run`, but a stall or lag that outlasts a longer timeout is a failure, and so a symptom."""
+    if not is_stalled(result := run(role, scenario)):
+        return result
+    extended = run(role, extend_timeout(scenario, 2 * result.duration_ms + _RECOVERY_TIMEOUT_MS))
+    if extended.ending == "finished":
+        return extended._replace(rule_start_times=result.rule_start_times)
+    return result._replace(failures=(ClientFailure(0, role, result.duration_ms, _HALT_MESSAGE),))
 
 
 def _has_passed(result: RunResult) -> bool:
@@ -120,8 +133,11 @@ def _is_rarer_with_patch(run: Runner, scenario: Scenario, affected: RunResult, p
 def attribute_scenario(run: Runner, scenario: Scenario) -> Attribution:
     """Return "saved" if `scenario` shows the bug whose three builds `run` runs, and else why not."""
     affected = run("affected", scenario)
+    if is_stalled(affected) and not list_symptoms(affected):
+        run = partial(_run_with_halts, run)
+        affected = run("affected", scenario)
     if not (symptoms := list_symptoms(affected)):
-        return "no safety symptom"
+        return "no symptom"
     patched = run("patched", scenario)
     if symptoms & list_symptoms(patched):
         return "other bug"

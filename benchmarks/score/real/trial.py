@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from contextlib import contextmanager, suppress
-from math import ceil
+from math import ceil, inf
 from multiprocessing import get_context
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
@@ -34,7 +34,7 @@ _MAX_ATTRIBUTED_HITS: Final = 10
 class TrialSettings(NamedTuple):
     """`executable` is another checkout's `forkhunt`, which runs the campaign instead of this one.
 
-    `search` has further settings of the campaign, in TOML.
+    `search` has further settings of the campaign, in TOML. `timeout_s` limits the wall time.
     """
 
     builds_directory: Path
@@ -42,6 +42,7 @@ class TrialSettings(NamedTuple):
     job_count: int
     executable: Path | None = None
     search: str = ""
+    timeout_s: float = inf
 
 
 class Form(NamedTuple):
@@ -145,6 +146,7 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
     attributions: dict[bytes, Future[Attribution]] = {}
     listed: dict[Form, float] = {}
     cpu_seconds, scenario_count, client, task_seconds = 0.0, 0, None, {}
+    deadline = time.monotonic() + settings.timeout_s
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
         with start_campaign(campaign_path, directory, seed, settings) as process:
             while not any(item.done() and item.result() == "saved" for item in attributions.values()):
@@ -161,7 +163,8 @@ def run_trial(bug: RealBug, seed: int, directory: Path, settings: TrialSettings)
                         forms += _list_forms(client, status.id)
                 except UnavailableError:
                     client = None  # A cluster that is starting can still change its ports.
-                if (cpu_seconds := measure_cpu_seconds(process)) > settings.budget_s:
+                cpu_seconds = measure_cpu_seconds(process)
+                if cpu_seconds > settings.budget_s or time.monotonic() > deadline:
                     break
                 for form in forms:
                     listed.setdefault(form, cpu_seconds)
