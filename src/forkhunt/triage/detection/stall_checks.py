@@ -1,5 +1,6 @@
 """Decides which stalls of a task are worth the experiments of `stalls.py`."""
 
+from forkhunt.model.finding import KnownReport
 from forkhunt.model.scenario import Scenario
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -10,14 +11,20 @@ from forkhunt.triage.detection.variants import ReportFilter
 from forkhunt.triage.substitution import replace_client, substitute_client
 
 
+def list_blocking_stalls(report_filter: ReportFilter) -> list[KnownReport]:
+    """Return the identities of the known stalls and lags that name builds."""
+    stalls = (known for known in report_filter.list_identities() if known.kind in STALL_KINDS)
+    return [known for known in stalls if known.client or known.suspects]
+
+
 def examine_stall(
     simulator: Simulator, scenario: Scenario, result: RunResult, report_filter: ReportFilter
 ) -> Stall | None:
     """Return the stall in `result`, unless a failure or an earlier report explains it."""
     if not is_stalled(result._replace(failures=())):
         return None
-    known_stalls = [known for known in report_filter.list_identities() if known.kind in STALL_KINDS]
-    halting = {name for known in known_stalls for name in (known.client, *known.suspects[1:]) if name}
+    attributed = list_blocking_stalls(report_filter)
+    halting = {name for known in attributed for name in (known.client, *known.suspects[1:]) if name}
     halting.update(failure.client for failure in result.failures)
     # A build that fails, or is known to stall, must not hide the stall of another, and is no reference.
     if others := [name for name in simulator.client_names if name not in halting]:
@@ -41,10 +48,13 @@ def examine_stall(
             result = simulator.run(scenario)
             return examine_stall(simulator, scenario, result, report_filter) if is_stalled(result) else None
     # Only builds that fail or are known to stall are suspects, but this stall can have another cause.
-    attributed = [known for known in known_stalls if known.client or known.suspects]
     identity = min(attributed, key=lambda known: (known.kind != result.ending, known.key), default=None)
     if identity is None or result.failures:
         return None
+    # Old releases of daemons often have a replica that lags, which must not hide a halt of all nodes.
+    is_new_kind = identity.kind != result.ending and simulator.protocol.has_connections
+    if is_new_kind and report_filter.is_only_counted(identity):
+        return attribute_stall(simulator, scenario, result)
     # Without a check, it counts for each symptom that it can have.
     checked = [known for known in attributed if report_filter.needs_check(known, scenario)]
     if checked != attributed or report_filter.absorb_occurrence(
