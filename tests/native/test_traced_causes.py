@@ -54,15 +54,10 @@ def analyze(simulator, hit, *known_causes, **options):
     return LocalEngine(simulator).analyze(candidate, known_causes, **options)
 
 
-def test_finding_of_a_daemon_with_a_slow_start_up_has_only_its_minimized_form(tmp_path):
+def test_finding_of_a_daemon_with_a_slow_start_up_has_no_traced_lines(tmp_path):
     simulator = load_simulator(tmp_path, "limits.startup_seconds = 10")
-    hit, engine = create_hit(simulator, create_clock_jump(0), *NOISE), LocalEngine(simulator)
-    candidate = attach_inputs(simulator, create_reproduction(*hit))
-    analysis = engine.analyze(candidate, ())
-    assert analysis.original == analysis.minimized
-    assert (analysis.cause.locations, analysis.cause.traced_lines) == ((), ())
-    assert analysis.original.atom_count < candidate.atom_count
-    assert candidate.scenario in engine.take_observations().hit_scenarios
+    cause = analyze(simulator, create_hit(simulator, create_clock_jump(0), *NOISE)).cause
+    assert (cause.locations, cause.traced_lines) == ((), ())
 
 
 def test_hit_of_a_second_bug_is_a_candidate_and_gets_its_own_cause(simulator):

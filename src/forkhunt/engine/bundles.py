@@ -58,7 +58,7 @@ def minimize_bundle(opened: OpenBundle) -> Bundle:
         report = structs.replace(report, minimized_scenario=None, minimized_inputs=b"")
         return replace(bundle, report=engine.minimize_report(report))
     assert bundle.original is not None  # `Bundle` guarantees it.
-    analysis = engine.analyze(bundle.original, ())
+    analysis = engine.analyze(bundle.original, (), keeps_original=True)
     if analysis.minimized is None:
         raise NotReproducedError(analysis.report.message if analysis.report else "no divergence")
     original = attach_inputs(engine.simulator, bundle.original)

@@ -225,7 +225,7 @@ class Analysis(Record):
     - `report` alone: the candidate did not reproduce.
 
     `candidates` are other divergences that the analysis uncovered. `original` is the candidate with its
-    recorded inputs, if it had none. For a daemon with a slow start-up, it is `minimized`.
+    recorded inputs, if it had none. For a daemon's costly candidate, it is `minimized`, at any height.
     """
 
     cause: Cause | None = None

@@ -44,7 +44,6 @@ from forkhunt.protocols.daemon.simplification import (
     describe_node_rules,
     simplify_node_rules,
     simplify_requests,
-    simplify_restarts,
 )
 
 # Few keys, so that transactions overwrite each other and their order matters.
@@ -150,7 +149,6 @@ class DescribedProtocol(Protocol):
         return DaemonGenesis(random.randrange(MAX_VARIANTS), cpu_count=cpu_count)
 
     def simplify_payloads(self, scenario: Scenario) -> Iterator[Scenario]:
-        yield from simplify_restarts(scenario)
         # Each attempt costs a run, and few descriptions have more variants than these.
         for variant in range(min(scenario.genesis.variant if scenario.genesis else 0, 4)):
             yield structs.replace(scenario, genesis=structs.replace(scenario.genesis, variant=variant))

@@ -1,6 +1,6 @@
-"""Simpler forms of the requests, restarts, edits and suspensions in a scenario, for the minimizer."""
+"""Simpler forms of the requests, edits and suspensions in a scenario, for the minimizer."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from msgspec import structs
 
@@ -23,25 +23,6 @@ def simplify_requests(scenario: Scenario) -> Iterator[Scenario]:
     for index, rule in enumerate(scenario.rules):
         for variant in _simplify_request(request) if (request := get_request(rule)) else ():
             yield replace_rule(scenario, index, structs.replace(rule, transaction=variant))
-
-
-def _skip_restarts(rules: Sequence[Rule], node: int, count: int) -> Iterator[Rule]:
-    for rule in rules:
-        if rule.at.senders != (node,):
-            yield rule
-        elif rule.at.restarts >= count:
-            yield structs.replace(rule, at=structs.replace(rule.at, restarts=rule.at.restarts - count))
-
-
-def simplify_restarts(scenario: Scenario) -> Iterator[Scenario]:
-    """Yield variants without the rules of a node's first processes, and with the later rules moved up.
-
-    A rule with `restarts` needs all earlier crashes of its node, so none of them can be removed alone.
-    """
-    for node in range(len(scenario.clients)):
-        counts = {rule.at.restarts for rule in scenario.rules if rule.at.senders == (node,)}
-        for count in sorted(counts - {0}, reverse=True):
-            yield structs.replace(scenario, rules=tuple(_skip_restarts(scenario.rules, node, count)))
 
 
 def _simplify_node_rule(rule: Rule) -> Iterator[Rule]:

@@ -10,6 +10,7 @@ from forkhunt.model.violation import Violation
 from forkhunt.observers.deviations import run_with_shadows
 from forkhunt.observers.leaders import observe_leaders
 from forkhunt.observers.symptoms import find_similar_divergence, find_symptom, list_symptoms
+from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
@@ -40,6 +41,8 @@ class Goal(ABC):
     seed_count = 1
     # The limit of the budget, unless that is only a few runs.
     max_work = 2 * tuning.MIN_MINIMIZATION_WORK
+    # Whether `height` is constant. A daemon's heights count its writes, so no earlier write can then go.
+    keeps_height = False
 
     def __init__(self, simulator: Simulator, scenario: Scenario, result: RunResult, height: int) -> None:
         self.simulator, self.scenario, self.result, self.height = simulator, scenario, result, height
@@ -55,7 +58,7 @@ class Goal(ABC):
 
 
 class DivergenceGoal(Goal):
-    """The same symptom at the same height, and the same fault.
+    """The same symptom and fault, and with `keeps_height` the same height.
 
     `isolate_hit` gives a hit as it is without the known bugs, and that must have the symptom. In a fork,
     `suspect` must break the same rule, preferably that of `node`. Once the fork needs that violation, it must
@@ -63,6 +66,7 @@ class DivergenceGoal(Goal):
     """
 
     max_work = tuning.MAX_MINIMIZATION_WORK
+    keeps_height = True
 
     def __init__(
         self,
@@ -96,6 +100,15 @@ class DivergenceGoal(Goal):
         """Return the smallest hit so far."""
         return Hit(self.scenario, self.result, self.divergence)
 
+    def find_divergence(self, result: RunResult) -> Divergence | None:
+        """Return the first divergence in `result` that is like the goal's, at a height that it allows."""
+        heights = [self.height] if self.keeps_height else sorted(item.height for item in result.divergences)
+        similar = (
+            find_similar_divergence(self.simulator.protocol, result, self.divergence._replace(height=height))
+            for height in heights
+        )
+        return next(filter(None, similar), None)
+
     def _keep_other_hits(self, scenario: Scenario, result: RunResult, *, has_other_fault: bool) -> None:
         expected = self._symptom
         for divergence in result.divergences:
@@ -115,14 +128,12 @@ class DivergenceGoal(Goal):
             (item.client, item.get_key()) == (expected.client, expected.get_key()) for item in violations
         )
 
-    def _has_same_fault(self, isolated: Hit) -> bool:
+    def _has_same_fault(self, isolated: Hit, height: int) -> bool:
         simulator = self.simulator
         list_violations = list_needed_violations if self._is_violation_needed else list_fork_violations
         if not self._has_violation(list_violations(simulator, isolated)):
             return False
-        return any(
-            find_symptom(simulator.protocol, isolated.result, self.height, item) for item in self._symptoms
-        )
+        return any(find_symptom(simulator.protocol, isolated.result, height, item) for item in self._symptoms)
 
     def _run_scenario(self, scenario: Scenario) -> RunResult:
         """A daemon's variant that lags runs until its timeout, so one without a divergence ends early."""
@@ -145,10 +156,9 @@ class DivergenceGoal(Goal):
             result = simulator.resume(scenario, heights, observers=[observe_leaders])
         else:
             result = self._run_scenario(scenario)
-        expected = self.divergence._replace(height=self.height)
-        divergence = find_similar_divergence(simulator.protocol, result, expected)
+        divergence = self.find_divergence(result)
         isolated = self._isolate_hit(Hit(scenario, result, divergence)) if divergence else None
-        if divergence is None or isolated is None or not self._has_same_fault(isolated):
+        if divergence is None or isolated is None or not self._has_same_fault(isolated, divergence.height):
             self._keep_other_hits(scenario, result, has_other_fault=divergence is not None)
             return False
         if self._deviation and not find_same_deviation(
@@ -158,5 +168,6 @@ class DivergenceGoal(Goal):
         if not self.accept_hit(Hit(scenario, result, divergence)):
             return False
         self.scenario, self.result, self.divergence = scenario, result, divergence
+        self.height = divergence.height
         self._is_violation_needed = self._has_violation(list_needed_violations(simulator, isolated))
         return True

@@ -1,6 +1,6 @@
 """Single-step simplifications of a scenario's header and rules. Each variant is strictly simpler."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from math import gcd
 
@@ -144,3 +144,26 @@ def narrow_rules(scenario: Scenario) -> Iterator[Scenario]:
             subsets += [(*nodes[:position], *nodes[position + 1 :]) for position in range(len(nodes))]
             for subset in subsets:
                 yield replace_rule(scenario, index, structs.replace(rule, nodes=subset))
+
+
+def _remove_processes(rules: Sequence[Rule], node: int, count: int) -> Iterator[Rule]:
+    skipped = [rule for rule in rules if rule.at.senders == (node,) and rule.at.restarts < count]
+    # Crashes that start at a time, or at another node's event, stay.
+    crash_count = sum(isinstance(rule, Crash) and node in rule.nodes for rule in skipped)
+    for rule in rules:
+        if rule.at.senders != (node,):
+            yield rule
+        elif rule.at.restarts >= count:
+            restarts = max(0, rule.at.restarts - crash_count)
+            yield structs.replace(rule, at=structs.replace(rule.at, restarts=restarts))
+
+
+def skip_restarts(scenario: Scenario) -> Iterator[Scenario]:
+    """Yield variants without the rules of a node's first processes, and with the later rules moved up.
+
+    A rule with `restarts` needs all earlier crashes of its node, so none of them can be removed alone.
+    """
+    for node in range(len(scenario.clients)):
+        counts = {rule.at.restarts for rule in scenario.rules if rule.at.senders == (node,)}
+        for count in sorted(counts, reverse=True)[:-1]:
+            yield structs.replace(scenario, rules=tuple(_remove_processes(scenario.rules, node, count)))
