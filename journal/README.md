@@ -336,6 +336,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A result was dropped if a restore had lost its set of builds](bugs/result-of-a-lost-build-set.md) |
 | 2027-01-10 | [A run with over 32 MiB of inputs had no recording](bugs/recordings-over-32-mib.md) |
 | 2027-01-10 | [A slow start-up removed every fault](bugs/faults-lost-to-start-up.md) |
+| 2027-01-10 | [A stored report of a long crash dump no longer replayed](bugs/long-dump-of-a-stored-report.md) |
 | 2027-01-10 | [A vote that preceded its quorum by any time got no report](bugs/votes-before-their-quorum.md) |
 | 2027-01-10 | [A vote that was only logged counted as an equivocation](bugs/vote-that-was-only-logged.md) |
 | 2027-01-10 | [All nodes of a daemon started in the same nanosecond](bugs/equal-clocks-at-the-start.md) |

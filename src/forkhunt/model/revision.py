@@ -47,6 +47,8 @@ class Revision(IntEnum):
     SLEEPING_GO_MONITOR = 8
     # The stub answers the reads of up to 3 KiB of unread bytes, and the polls of an empty epoll set.
     STUB_POLLS_AND_LONG_READS = 8
+    # The message of a failure has its fatal line, even if a dump of over 64 KiB follows that line.
+    KEPT_FAILURE_LINES = 8
 
 
 CURRENT_REVISION = max(Revision)

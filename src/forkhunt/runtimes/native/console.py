@@ -9,6 +9,7 @@ from forkhunt.model.abi import OUTBOX_CAPACITY, SEND
 from forkhunt.model.daemon import Daemon
 from forkhunt.model.events import CURRENT_HEIGHT, EVENT_HEADER, REQUEST_EVENT, EventTrigger
 from forkhunt.model.failures import FATAL_LINE, LOGGED_FAILURE
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.segment import NO_RECEIVER
 from forkhunt.runtimes.native.errors import ClientError, LimitError
 from forkhunt.runtimes.native.linux.streams import Sink
@@ -41,8 +42,9 @@ def _find_failure_lines(lines: list[str]) -> tuple[int, int]:
 class Console:
     """Keeps the last `_LOG_CAPACITY` bytes of the log, and the lines of a failure in the current step."""
 
-    def __init__(self, daemon: Daemon, outbox: Outbox) -> None:
+    def __init__(self, daemon: Daemon, outbox: Outbox, revision: Revision = CURRENT_REVISION) -> None:
         self._daemon = daemon
+        self._keeps_failure_lines = revision >= Revision.KEPT_FAILURE_LINES
         self._outbox = outbox
         failure, applied = daemon.log_patterns.failure, daemon.log_patterns.applied
         self._failure_pattern = None if failure is None else re.compile(failure.encode())
@@ -111,7 +113,9 @@ class Console:
         """Add `data` to the log without matching it."""
         self._log += data
         self.step_log_size += len(data)
-        if self.step_log_size > 2 * _LOG_CAPACITY:
+        if not self._keeps_failure_lines:
+            self.step_log_size = min(self.step_log_size, _LOG_CAPACITY)
+        elif self.step_log_size > 2 * _LOG_CAPACITY:
             self._shorten_step_log()
         del self._log[: -max(_LOG_CAPACITY, self.step_log_size)]
 

@@ -69,7 +69,7 @@ class NativeNode:
         self.last_height = LastHeight(last_height)
         self._work_factor = (start.launch.limits or Limits()).work_factor
         self._outbox = Outbox()
-        self.console = Console(start.daemon, self._outbox)
+        self.console = Console(start.daemon, self._outbox, start.launch.revision)
         self._running: _Running | None = None
         self._has_had_input = False
         # When the kernel's timer expires, in milliseconds of the monotonic clock.
