@@ -38,6 +38,9 @@ At first only the search repeated the run, without any suspension. The error the
 test of a fix. `Simulator.run` now repeats it for every caller. Dropping all suspensions there would let a stored race pass because of an unrelated
 lock, so only the awaited ones change, and they last until just before the loop, or half as long. The result has no portable digest, and the search stores the shortened scenario.
 
+A traced run was not repeated at first, because its callback had already got the steps of the failed attempt. The simulator now holds the steps of a scenario
+with a suspension until the run has ended. An untraced run before each traced one would have needed no memory, but twice the time.
+
 ## What failed
 
 - With 75% of the locations at synchronizations, and half of the rest at entries, the C test's data race was not found in 100 runs. It is now 60% and a third.

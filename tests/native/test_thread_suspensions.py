@@ -119,6 +119,16 @@ def test_counted_spin_ends_only_the_suspension_that_it_waits_for(tmp_path):
 
 
 @pytest.mark.slow
+def test_trace_of_a_counted_spin_has_only_the_steps_of_the_repeated_run(tmp_path):
+    cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
+    steps, expected_steps = [], []
+    result = cluster.simulator.run(scenario, on_step=steps.append)
+    cluster.simulator.run(result.shortened_scenario, on_step=expected_steps.append)
+    assert (result.ending, len(steps) > 4) == ("finished", True)
+    assert steps == expected_steps
+
+
+@pytest.mark.slow
 def test_search_stores_no_suspension_for_which_a_counted_spin_waits(tmp_path):
     cluster, scenario = suspend_lock_holder(tmp_path, "COUNTS")
     trial = cluster.create_unit(1).run_scenario(scenario)

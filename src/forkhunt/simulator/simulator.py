@@ -11,7 +11,7 @@ from typing import Final, Self
 from forkhunt.model.build import Build
 from forkhunt.model.errors import InputError
 from forkhunt.model.protocol import Protocol
-from forkhunt.model.scenario import Scenario
+from forkhunt.model.scenario import Scenario, Suspend
 from forkhunt.runtimes.interface import Runtime, StepError, SuspensionWaitError
 from forkhunt.runtimes.loader import load_runtime
 from forkhunt.runtimes.step_cache import CacheMismatchError, StepCache, get_step_cache, select_step_cache
@@ -137,6 +137,10 @@ class Simulator:
         If a counted loop waits for a suspended thread, the result is that of its `shortened_scenario`.
         """
         memory = self._workspace.memory
+        # Such a run can be repeated, and `on_step` must get only the steps of the last attempt.
+        held_steps: list[TraceStep] = []
+        holds_steps = on_step and any(isinstance(rule, Suspend) for rule in scenario.rules)
+        record_step = held_steps.append if holds_steps else on_step
 
         def run_scenario(run: Run, limit: _RunLimit) -> RunResult:
             run.start(shadows)
@@ -146,7 +150,7 @@ class Simulator:
             memory["shadow_rate_exponent"] = shadow_rate_exponent
             memory["is_single_stepping"] = on_step is not None
             memory["stop_event_count"], memory["stop_height"] = min(stop_event_count, NEVER), NEVER
-            advance = partial(self._advance, run, limit, on_step, traced_node)
+            advance = partial(self._advance, run, limit, record_step, traced_node)
             run.deferred_errors = []
             has_connections = self.protocol.has_connections
             reason = advance_until_rejection(run, advance) if has_connections else advance()
@@ -164,9 +168,12 @@ class Simulator:
                     result = self._run_with_cache(run_scenario, shortened, work_limit, cache)
                 break
             except SuspensionWaitError as error:
-                if on_step:  # The caller cannot take back the steps so far.
-                    raise
                 shortened = shorten_suspensions(shortened, error)
+                held_steps.clear()
+            finally:
+                if on_step:
+                    for step in held_steps:
+                        on_step(step)
         if shortened is scenario:
             return result
         return result._replace(shortened_scenario=shortened, depends_on_host=True)
