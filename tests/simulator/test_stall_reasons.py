@@ -8,6 +8,7 @@ from forkhunt.files.plugins import load_protocol
 from forkhunt.model import abi
 from forkhunt.model.scenario import Crash, Drop, Match, Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
+from forkhunt.simulator.run import derive_seed
 from forkhunt.simulator.simulator import Simulator
 
 CRASH = Crash(at=Match(time_ms=50), nodes=(0, 1, 2))
@@ -71,6 +72,41 @@ def test_mixed_cluster_that_halts_without_a_fault_blocks_and_names_both_builds()
     assert (report.client, report.suspects, report.is_blocking) == (None, ("a", "b"), True)
     assert "together they halt without any fault" in report.message
     assert decode_scenario(report.scenario, engine.simulator.protocol).rules == ()
+
+
+class CollidingRuntime(ScriptedRuntime):
+    """Its nodes finalize after 500 ms. With seed 0, a message of `collision_type` delays that."""
+
+    has_protocol_timers = False
+
+    def __init__(self, message_type, collision_type, delay_ms):
+        super().__init__(self.run_step)
+        self.message_type, self.collision_type, self.delay_ms = message_type, collision_type, delay_ms
+        self.colliding_seeds, self.is_colliding = {derive_seed(0, node, 0) for node in range(4)}, False
+
+    def start(self, seed):
+        self.is_colliding = seed in self.colliding_seeds
+        return super().start(seed)
+
+    def run_step(self, item):
+        if item.kind == abi.START:
+            return [encode_send(message_type=self.message_type), encode_timer(0, 500)]
+        if item.kind == abi.MESSAGE and item.payload[0] == self.collision_type and self.is_colliding:
+            return [encode_timer(0, self.delay_ms)]
+        return [encode_finalization(1, b"v")] * (item.kind == abi.TIMER)
+
+
+@pytest.mark.parametrize(("delay_ms", "is_blocking"), [(20_000, False), (10**9, True)])
+@pytest.mark.parametrize("message_types", [(2, 3), (2, 2)], ids=["mixed_cluster", "every_cluster"])
+def test_halt_without_a_fault_in_one_timing_blocks_only_if_it_lasts(message_types, delay_ms, is_blocking):
+    runtimes = {
+        "a": CollidingRuntime(*message_types, delay_ms),
+        "b": CollidingRuntime(*reversed(message_types), delay_ms),
+    }
+    engine = LocalEngine(Simulator(load_protocol("nerova"), runtimes))
+    scenario = Scenario(version=1, protocol="nerova", heights=1, clients=("a", "b") * 2, stakes=(1,) * 4)
+    (report,) = engine.run_scenarios([encode_scenario(scenario)], ()).reports
+    assert report.is_blocking == is_blocking
 
 
 def test_halt_after_the_loss_of_unsynced_data_blocks_although_every_build_has_it():

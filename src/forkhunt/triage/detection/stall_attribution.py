@@ -26,7 +26,7 @@ from forkhunt.simulator.run import Run
 from forkhunt.simulator.simulator import Simulator, suppress_scenario_errors
 from forkhunt.triage import tuning
 from forkhunt.triage.detection.forbidden_stalls import find_forbidden_stall
-from forkhunt.triage.detection.stall_trials import StallTrials, create_specific_stall
+from forkhunt.triage.detection.stall_trials import StallTrials, create_specific_stall, vary_timing
 from forkhunt.triage.detection.stalls import (
     TRANSIENT_FAULTS,
     Stall,
@@ -70,6 +70,13 @@ def _is_halted(result: RunResult) -> bool:
     return result.ending == "stall" and is_stalled(result)
 
 
+def _is_stall_confirmed(simulator: Simulator, scenario: Scenario, result: RunResult) -> bool:
+    """Test whether the stall in `result` recurs or lasts. Retries that collide by chance do neither."""
+    variants = (vary_timing(scenario, trial) for trial in range(1, 1 + tuning.RECURRING_HALT_COUNT))
+    recurs = all(is_stalled(simulator.run(variant)) for variant in variants)
+    return recurs or _extend_until_halt(simulator, scenario, result) is not None
+
+
 def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
     """Return a halt of every build in a default cluster, with at most one transaction of `scenario`."""
     workload = select_rules(scenario, Submit)
@@ -83,8 +90,10 @@ def _find_common_halt(simulator: Simulator, scenario: Scenario) -> Stall | None:
         with suppress_scenario_errors():  # The transaction needs its genesis.
             result = simulator.run(default)
             # A build that fails there does not go on either, and has a report of its own.
-            if _is_halted(result) and all(
-                _is_halted(other) or other.failures for other in map(simulator.run, uniform)
+            if (
+                _is_halted(result)
+                and all(_is_halted(other) or other.failures for other in map(simulator.run, uniform))
+                and _is_stall_confirmed(simulator, default, result)
             ):
                 return Stall("halt", (min(default.clients),), default, result, "substitution")
     return None
@@ -94,7 +103,7 @@ def _find_incompatibility(simulator: Simulator, scenario: Scenario) -> Stall | N
     plain, clients = select_rules(scenario), sorted(set(scenario.clients))
     if has_slow_network(plain) or not is_stalled(result := simulator.run(plain)):
         return None
-    if list_stalling_alone(simulator, plain, clients):
+    if list_stalling_alone(simulator, plain, clients) or not _is_stall_confirmed(simulator, plain, result):
         return None
     trials = StallTrials(simulator, plain, clients)
     return create_stall("incompatible", trials.blame_run_faults() or decide_blame({}, clients), plain, result)
