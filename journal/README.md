@@ -345,6 +345,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Another build's bug held a true fix](bugs/another-bug-held-a-true-fix.md) |
 | 2027-01-10 | [Closures and fixes that gave a wrong `clean`](bugs/closures-that-gave-a-wrong-clean.md) |
 | 2027-01-10 | [Concurrent campaigns starved the downloads of builds](bugs/source-polls-starved-downloads.md) |
+| 2027-01-10 | [Correct NATS releases could be blocked for a stall at their start](bugs/stalls-at-the-start-of-nats.md) |
 | 2027-01-10 | [Descriptions of bugs reached CI logs and other teams](bugs/details-in-logs-and-for-other-teams.md) |
 | 2027-01-10 | [Errors that depend on the host were forgotten](bugs/host-errors.md) |
 | 2027-01-10 | [Every verdict waited for minimizations that had the smallest share](bugs/minimizations-in-a-small-share.md) |

@@ -55,5 +55,5 @@ That was not confirmed outside the simulator. The stall of hashicorp/raft is its
   with old lists could scale the stream down again.
 - A metadata leader of 2.14.10 that removes itself stays a replica, and the request gets no reply. The gateway then removes it from the stream. The trial
   before a campaign accepts a confirmed change without a reply.
-- In 30 runs of 2.15.3 with a change each, 28 finished. In two runs of five nodes, the initial servers kept closing each other's routes as duplicates, before any change.
+- In 30 runs of 2.15.3 with a change each, 28 finished. Two runs of five nodes stalled before any change ([the causes](../bugs/stalls-at-the-start-of-nats.md)).
 - ZooKeeper uses incremental reconfiguration, which 3.4 lacks. So `membership = false` removes the table from a build. Nine generated runs of 3.9.4 with a change finished, six of them with faults.

@@ -13,7 +13,7 @@ from forkhunt.explain.analysis import explain_bundle, format_explanation
 from forkhunt.explain.outcome import format_result
 from forkhunt.explain.wording import format_stored_values
 from forkhunt.files.loading import load_campaign
-from forkhunt.model.description import Description, NodeList, create_variables
+from forkhunt.model.description import Description, NodeList, NodeVariables, create_variables
 from forkhunt.model.errors import InputError
 from forkhunt.model.scenario import Crash, Match, Pause, Submit
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
@@ -309,6 +309,14 @@ def test_a_list_selects_nodes(options, expected):
     nodes = [{"index": str(index), "stake": str(index)} for index in range(4)]
     description = Description(lists={"members": NodeList("$index", **options)})
     assert create_variables(description, nodes, 2)["members"] == expected
+
+
+def test_a_list_of_seeds_has_the_joining_nodes_only_on_those():
+    nodes = [{"index": str(index)} for index in range(4)]
+    variables = NodeVariables(
+        Description(lists={"seeds": NodeList("$index", nodes="seeds")}), nodes, 0, (1, 3)
+    )
+    assert [variables.create(index)["seeds"] for index in range(4)] == ["0,2", "0,1,2,3"] * 2
 
 
 def test_a_daemon_can_copy_a_large_preallocated_file(cluster):

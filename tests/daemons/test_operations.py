@@ -341,3 +341,10 @@ def test_trial_finds_a_wrong_request(create_cluster, replacement, message):
 @pytest.mark.parametrize("protocol", ["hashicorp-raft", "etcd", "nats"])
 def test_bundled_description_passes_the_trial(create_cluster, protocol):
     try_membership(create_cluster(protocol).simulator, 3)
+
+
+def test_nats_starts_without_its_two_joining_servers(create_cluster):
+    """NATS elects no leader before it has seen as many servers as its configuration has routes."""
+    joins = (Join(at=Match(1, type="finalize"), nodes=(node,)) for node in (0, 1))
+    result = create_cluster("nats").run(*joins, node_count=5, heights=4)
+    assert result.finalized_heights.keys() == set(range(5))

@@ -48,7 +48,7 @@ class NodeList(Record):
 
     item: str
     separator: str = ","
-    nodes: Literal["all", "others", "validators", "members"] = "all"
+    nodes: Literal["all", "others", "validators", "members", "seeds"] = "all"
     limit: Annotated[int, Meta(ge=1)] | None = None
 
 
@@ -207,19 +207,23 @@ def _complete_variables(description: Description, node: Variables, index: int) -
 
 
 def create_variables(
-    description: Description, nodes: Sequence[Variables], index: int, non_members: Collection[int] = ()
+    description: Description,
+    nodes: Sequence[Variables],
+    index: int,
+    non_members: Collection[int] = (),
+    non_seeds: Collection[int] = (),
 ) -> dict[str, str]:
     """Return the variables of node `index`, with its lists. An unknown name in an item raises KeyError."""
     nodes = [_complete_variables(description, node, node_index) for node_index, node in enumerate(nodes)]
     variables = {"node_count": str(len(nodes)), **nodes[index]}
     for name, node_list in description.lists.items():
         start = 0 if node_list.limit is None else index + 1
+        omitted = {"others": (index,), "members": non_members, "seeds": non_seeds}.get(node_list.nodes, ())
         members = [
             node
             for node in (*nodes[start:], *nodes[:start])
-            if (node_list.nodes != "others" or node is not nodes[index])
+            if all(node is not nodes[other] for other in omitted)
             and (node_list.nodes != "validators" or node["stake"] != "0")
-            and (node_list.nodes != "members" or all(node is not nodes[other] for other in non_members))
         ][: node_list.limit]
         variables[name] = node_list.separator.join(map(Template(node_list.item).substitute, members))
     return variables
@@ -241,7 +245,8 @@ class NodeVariables(NamedTuple):
             range(len(self.nodes)),
         )
         non_members = {*self.joining} - {index} if members is None else {*indexes}.difference(members)
-        variables = create_variables(description, self.nodes, index, non_members)
+        non_seeds = () if index in self.joining else self.joining
+        variables = create_variables(description, self.nodes, index, non_members, non_seeds)
         if membership is not None:
             variables |= (
                 membership.joining_variables if index in self.joining else membership.initial_variables
