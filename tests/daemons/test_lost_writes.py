@@ -138,6 +138,13 @@ def test_loss_is_reported_beside_a_failed_request_without_a_check(store):
     assert store.run(send_request("put"), send_request("delete", 200), POWER_LOSS).violations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a marker, that node can be lagging")
+def test_loss_on_one_node_is_reported_if_the_cluster_accepts_no_more_writes(store):
+    store.write_campaign("-halt-writes")
+    result = store.run(send_request("put"), structs.replace(POWER_LOSS, nodes=(0, 1)), node_count=2)
+    assert result.violations, list_events(result, "check.put")
+
+
 def test_request_during_the_check_excuses_a_loss(store):
     store.write_campaign(replace=('80, path = "/$key" }', '80, path = "/$key?delay=50ms" }'))
     late = Submit(at=Match(event="check.create"), transaction=Request("delete"))

@@ -171,3 +171,17 @@ def test_loop_that_needs_a_large_skew_is_no_work_of_catching_up(tmp_path, monkey
         create_unit(run).run_scenario(add_rules(run, SKEW))
     # The loop needs over 600 seconds.
     assert 600_000 < raised.value.scenario.rules[0].offset_ms <= 1_200_000
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the work of catching up exceeds the limit at a smaller skew",
+)
+def test_loop_beyond_the_largest_skew_that_a_daemon_can_catch_up_with_is_noticed(tmp_path, monkeypatch):
+    monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 5)
+    monkeypatch.setattr(process, "STEP_CALL_LIMIT", 5000)
+    keys = f'{LOG_PATTERN}\nlimits.catches_up = true\nenvironment.CATCHES_UP = "1"'
+    run = DescribedRun(tmp_path, "call skew", daemon=keys, source=PROGRAMS / "endless.c")
+    with pytest.raises(ClockSkewError, match="not the work of catching up"):
+        create_unit(run).run_scenario(add_rules(run, SKEW))

@@ -82,6 +82,17 @@ def test_a_gap_blames_no_client(run_daemon, arguments, expected):
         run_daemon(arguments)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="many daemons tolerate that gap, and no log line names it",
+)
+@pytest.mark.parametrize("arguments", ["need_and_wait ipv6", "need /proc/meminfo"])
+def test_a_gap_that_ends_in_a_halt_or_a_silent_exit_blames_no_client(run_daemon, arguments):
+    with pytest.raises(StepError, match="the simulator"):
+        run_daemon(arguments)
+
+
 def test_a_start_that_exceeds_its_cpu_time_blames_no_client(run_daemon, monkeypatch):
     monkeypatch.setattr(sandbox, "STEP_CPU_SECONDS", 0.1)
     with pytest.raises(StepError, match=r"start-up exceeded daemon\.limits\.startup_seconds = 10") as raised:

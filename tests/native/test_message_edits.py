@@ -262,3 +262,14 @@ def test_failure_from_an_edit_is_minimized_explained_replayed_and_fixed(tmp_path
     assert codes[:2] == [0, 1]
     assert codes[2] != 0
     assert "message.edit" in capsys.readouterr().out
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an edit changes only messages that have its path"
+)
+def test_edit_creates_a_kind_of_message_that_the_daemon_does_not_send(tmp_path):
+    cluster = create_cluster(
+        tmp_path, replace=("text = 3; }", "text = 3; Vote vote = 4; } message Vote { int32 round = 1; }")
+    )
+    cluster.run(create_edit("vote.round", "set", 7))
+    assert any(note.endswith("22020807") for note in list_received(cluster, 0))

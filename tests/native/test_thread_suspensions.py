@@ -96,6 +96,17 @@ def test_suspension_at_any_instruction_of_locked_code_changes_no_value(tmp_path,
         assert (result.ending, result.failures, result.divergences) == ("finished", (), ())
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the executable's own functions have hooks"
+)
+def test_thread_is_suspended_in_a_shared_library(tmp_path):
+    result = HookedCluster(tmp_path, "sender", "rust").run(
+        Suspend(nodes=(0,), function="malloc", duration_ms=50)
+    )
+    assert "thread.suspend" in {event.name for event in result.events}
+
+
 def suspend_lock_holder(tmp_path, variable):
     """Return a cluster with the environment variable `variable`, and a scenario that delays its unlock."""
     settings = f'{LOCKS}environment.{variable} = "1"\nlimits.step_seconds = 5\n'

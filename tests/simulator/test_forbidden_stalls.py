@@ -347,6 +347,14 @@ def test_endless_rounds_that_need_a_slow_network_block(latency_ms):
     assert list_blocking_clients(create_slow_network_client(), **fields) == ("a", "b")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="that latency can fail every round up to the last"
+)
+def test_endless_rounds_that_need_a_latency_of_30_seconds_block():
+    fields = {"network": Network(30_000), "byzantine": (), "rules": ()}
+    assert list_blocking_clients(create_slow_network_client(), **fields) == ("a", "b")
+
+
 def test_rounds_that_latency_can_fail_do_not_count():
     fields = {"network": Network(4000), "byzantine": (), "rules": ()}
     assert list_blocking_clients(create_slow_network_client(end_ms=900_000), **fields) is None

@@ -22,6 +22,8 @@ int main(int count, char **arguments) {
         usleep(300000);
         int is_triggered = strcmp(arguments[2], "restart") ? time(NULL) - last_time > 600 : is_restarted;
         if (is_triggered && getenv("BUILD")) run_bug(arguments[1]);
+        // It catches up with each second that it has missed.
+        for (long calls = getenv("CATCHES_UP") ? 40 * (time(NULL) - last_time) : 0; calls > 0; calls--) access("/", F_OK);
         dprintf(1, "height=%ld value=same\n", height);
     }
 }

@@ -136,6 +136,8 @@ int main(int count, char **arguments) {
         address.sin_addr.s_addr = inet_addr(strcmp(arguments[2], "0") ? "10.0.0.1" : "10.0.0.2");
         usleep(50000), sendto(descriptor, "x", 1, 0, (void *)&address, sizeof address);
         recv(descriptor, &address, 1, 0), abort();
+    } else if (!strcmp(mode, "need_and_wait")) {
+        if (use_resource(parameter) < 0) wait_forever(NULL);
     } else if (!strcmp(mode, "need_and_report")) {
         int code = use_resource(parameter) < 0 ? errno : 0;
         if (code) return usleep(10000), printf("%s: %s\n", parameter, strerror(code)), 1;
