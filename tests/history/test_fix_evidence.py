@@ -41,6 +41,16 @@ def test_nothing_is_inherited_without_builds_that_have_the_bug():
     }
 
 
+def test_nothing_is_inherited_before_the_diagnosis():
+    events = [*STARTS.values(), Diagnosis("buggy", "signature", 25), *REPLIES]
+    assert get_kinds([*events, INCONCLUSIVE, create_proof("between", 15)]) == {"stale_clean"}
+
+
+def test_builds_with_a_diagnosis_of_their_own_are_no_source():
+    events = [*HISTORY, Diagnosis("between", "signature", 9)]
+    assert get_kinds([*events, INCONCLUSIVE, create_proof("between", 15)]) == {"stale_clean"}
+
+
 @pytest.mark.parametrize(("blocked_at", "expected"), [(17, {"stale_clean"}), (19.5, set())])
 def test_fix_is_not_inherited_once_its_bug_has_returned(blocked_at, expected):
     returned = [
