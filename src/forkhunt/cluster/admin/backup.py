@@ -15,6 +15,7 @@ import zstandard
 
 from forkhunt.cluster import records
 from forkhunt.cluster.admin.client import ClusterClient
+from forkhunt.cluster.check_records import CheckFinished, CheckStarted
 from forkhunt.cluster.config import Cluster
 from forkhunt.cluster.entries import decode_entry, encode_entry, is_pruned_entry
 from forkhunt.cluster.host import disk
@@ -69,6 +70,9 @@ class _References:
         # By build set and stream: the index of the last evidence.
         self._evidence_indexes: dict[tuple[str, int], int] = {}
         self._parts: set[str] = set()
+        # By id: the builds that each check replaces, and the checks that have finished.
+        self._check_digests: dict[str, list[str]] = {}
+        self._finished_checks: set[str] = set()
 
     def add_entries(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
@@ -83,10 +87,18 @@ class _References:
                 is_compressed = entry.data.startswith(zstandard.FRAME_HEADER)
                 data = zstandard.decompress(entry.data) if is_compressed else entry.data
                 self._parts.update(find_part_digests(data))
+                if any(item.__name__.encode() in data for item in (CheckStarted, CheckFinished)):
+                    self._add_check_record(decode_entry(entry).record)
                 if any(tag in data for tag in EVIDENCE_TAGS) and (
                     owner := find_evidence_owner(decode_entry(entry).record)
                 ):
                     self._evidence_indexes[owner, entry.stream] = entry.index
+
+    def _add_check_record(self, record: records.LogRecord) -> None:
+        if isinstance(record, CheckStarted):
+            self._check_digests[record.id] = [build.digest for build in record.spec.builds.values()]
+        elif isinstance(record, CheckFinished):
+            self._finished_checks.add(record.status.id)
 
     def list_digests(self) -> set[str]:
         evidence_owners = {
@@ -94,11 +106,13 @@ class _References:
             for (owner, stream), index in self._evidence_indexes.items()
             if not self._retention.covers_position((stream, index))
         }
-        return self._parts.union(
+        required = (
             digest
             for digest, position, build_set in self._builds
             if build_set in evidence_owners or self._retention.requires_build(digest, position)
         )
+        running_checks = self._check_digests.keys() - self._finished_checks
+        return self._parts.union(required, *map(self._check_digests.__getitem__, running_checks))
 
 
 def create_backup(cluster: Cluster, identity: str, directory: Path) -> Manifest:
