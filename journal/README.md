@@ -76,6 +76,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Log lines that no pattern needs](decisions/log-filter.md) |
 | 2027-01-10 | [Many attempts in one run of a daemon](decisions/many-attempts-in-a-run.md) |
 | 2027-01-10 | [Minimizing a daemon's long hits](decisions/daemon-minimization.md) |
+| 2027-01-10 | [New builds skip most hits of a retired frequent bug](decisions/skipped-hits.md) |
 | 2027-01-10 | [One bounded regression set for each protocol](decisions/regression-set.md) |
 | 2027-01-10 | [One description for all releases of a daemon](decisions/one-description-for-all-releases.md) |
 | 2027-01-10 | [One revision for what a daemon observes](decisions/behavior-revisions.md) |

@@ -53,3 +53,23 @@ check is closed. One of the two reads sees the other's write. A result of a conc
 because nobody can tell whether a worker has it. Waiting for it would need a lease that all coordinators share.
 
 The cost is one small record for each check, and one more read in each pass that assigns a check's task.
+
+## Rare timings
+
+The 16 timings left a wrong `passed`: a new bug that showed in fewer than 8 was a duplicate of the base's, or its trial found the base's bug nearby.
+The guess above was that only long searches could tell such a bug from a harmless shift. That was wrong, because a harmless shift seldom leaves any doubt.
+With the Go client's timers shifted, on three bases with one seeded race each, the base had the symptom in the very same scenario for 34 of 37 hits and minimized forms
+that it did not share. It showed the symptom of the other three in the first, the first and the eighth timing.
+
+| Change | Why |
+|---|---|
+| The comparison is sequential. It ends at the first timing in which the base has the symptom, or at 12 hits of the change. | Twelve hits in a row for one side have a probability of 2^-12 at any common rate. A deterministic bug needs 12 timings instead of 16. |
+| It runs up to 512 timings, or 10 s of work and at least 24 timings. | That decides bugs down to a few percent of the timings. |
+| What is still open is `undecided`. It gets its own analysis and trial, and a trial that reproduces gives `incomplete`. | The trial cannot tell two bugs with one function and symptom apart, so it is no evidence for `passed`. |
+| A duplicate is analyzed if the base diverges at the same height with one side equal and another different. | Its run can have both bugs. A shift in timing would have changed the block, and so all sides. |
+
+Counting only the timings in which the two builds differ would also find a bug that adds to a race of the base. It was rejected on paper: a harmless shift that raises
+one scenario's rate from 20 to 80% would fail half of the time, against 3% now.
+
+`passed` now means that the base shows the symptom of each problem in that problem's own scenario. A second bug that only ever shows where the base has the same symptom is
+masked, as it is in a campaign, and the next release's search or reruns find it once the first is fixed.

@@ -16,7 +16,7 @@ from test_commands import write_campaign
 from forkhunt.cli.main import run_command
 from forkhunt.cluster import api, tasks
 from forkhunt.cluster.admin import checks
-from forkhunt.cluster.admin.backup import restore_backup
+from forkhunt.cluster.admin.backup import create_backup, restore_backup
 from forkhunt.cluster.admin.campaigns import load_spec
 from forkhunt.cluster.admin.client import ClusterClient
 from forkhunt.cluster.check_api import CheckSpec
@@ -333,6 +333,14 @@ def test_backup_has_the_bundle_of_a_failed_check(stopped_cluster, tmp_path):
     assert [item.task_counts for item in cluster.admin.list_campaigns()] == [{}, {"rerun": 1}]
 
 
+def test_backup_has_the_builds_of_a_running_check_only(cluster, tmp_path):
+    base = cluster.start_campaign(scenario_limit=4)
+    running, finished = (start_check(cluster, base, Behavior(name)) for name in ("running", "finished"))
+    statuses = cluster.admin.get_check(running), cluster.admin.cancel_check(finished)
+    manifest = create_backup(cluster.config, "admin", tmp_path / "backup")
+    assert [item.spec.builds["alpha"].digest in manifest.builds for item in statuses] == [True, False]
+
+
 def test_unreachable_cluster_exits_with_4(cluster):
     arguments = list_arguments(cluster.directory, cluster.start_campaign(scenario_limit=4), Behavior("1"))
     cluster.stop_nodes(*COORDINATORS, *STORAGE_NODES)
@@ -403,3 +411,25 @@ def test_regression_fails_although_it_has_the_signature_of_a_cause_of_the_base(c
     worker.poll_tasks()
     status = wait_for_check(cluster, check)
     assert (status.verdict, sorted(item.status for item in status.items)) == ("failed", ["base", "new"])
+
+
+@pytest.mark.parametrize("is_in_base", [True, False])
+def test_problem_that_no_timing_decides_never_passes(cluster, worker, is_in_base):
+    check = start_check(cluster, worker.run_clean_campaign(), Behavior("change"))
+    complete_search(worker, BUDGET_S / 2, candidates=(fake_engine.create_reproduction(b"first", "old"),))
+    worker.complete_analysis(worker.take_task(tasks.AnalyzeTask), "old")
+    recurrence = tasks.Rechecked(fake_engine.create_recurrence())
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), recurrence)
+    hit = fake_engine.create_reproduction(b"second", "old")
+    complete_search(worker, candidates=(hit,), undecided_scenarios=(b"second",))
+    observations = Observations(undecided_scenarios=(b"second",))
+    outcome = tasks.Analyzed(Analysis(fake_engine.create_cause("old"), hit), observations=observations)
+    worker.submit_outcome(worker.take_task(tasks.AnalyzeTask), outcome)
+    trial = recurrence if is_in_base else tasks.Rechecked(fake_engine.create_fix())
+    worker.submit_outcome(worker.take_task(tasks.RecheckTask), trial)
+    for _ in range(0 if is_in_base else tuning.MIN_CONFIRMATION_COUNT):
+        worker.complete_confirmation(worker.take_task(tasks.ConfirmTask))
+    worker.poll_tasks()
+    status = wait_for_check(cluster, check)
+    expected = ("incomplete", "undecided", "undecided") if is_in_base else ("failed", "finding", "new")
+    assert (status.verdict, *get_codes(status), max(item.status for item in status.items)) == expected

@@ -1,10 +1,12 @@
 """A check tells a new bug from a frequent bug of its base, although both have one function and symptom."""
 
+from itertools import cycle
 from pathlib import Path
 
 import pytest
 from test_shared_assertions import encode_step
 
+from forkhunt.engine import base_comparison
 from forkhunt.engine.local import create_engine
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.model.work import RerunRequest
@@ -72,6 +74,45 @@ def test_regression_is_analyzed_although_a_known_cause_explains_it(load_check):
     [candidate] = rerun_steps(engine, OLD_BUG, NEW_BUG, known=known)[0].candidates
     minimized = engine.analyze(candidate, known).minimized
     assert minimized.scenario in engine.take_observations().regression_scenarios
+
+
+def test_new_bug_in_a_run_that_also_has_the_old_one_is_no_duplicate(load_check):
+    engine, base = load_check(WRONG_AMOUNT)
+    plain, scenario = create_engine("nerova", engine.simulator.builds), encode_step(OLD_BUG, NEW_BUG)
+    known = (plain.analyze(plain.run_scenarios([scenario], ()).candidates[0], ()).cause,)
+    request = RerunRequest((scenario,), engine.simulator.digests, known=known)
+    assert plain.rerun(request).candidates == ()
+    [candidate] = engine.rerun(request).candidates
+    minimized = engine.analyze(candidate, known).minimized.scenario
+    assert minimized in engine.take_observations().regression_scenarios and not has_problem(base, minimized)
+
+
+def load_check_with_known_cause(load_check, monkeypatch, timings):
+    """Return the engine, and a cause that explains `NEW_BUG`. Each timing runs the next step of `timings`."""
+    engine, _ = load_check(WRONG_AMOUNT)
+    scenarios = (decode_scenario(encode_step(step), engine.simulator.protocol) for step in cycle(timings))
+    monkeypatch.setattr(base_comparison, "shift_timing", lambda *_: next(scenarios))
+    plain = create_engine("nerova", engine.simulator.builds)
+    return engine, (plain.analyze(plain.run_scenarios([encode_step(NEW_BUG)], ()).candidates[0], ()).cause,)
+
+
+def test_new_bug_in_a_tenth_of_its_timings_is_a_regression(load_check, monkeypatch):
+    engine, known = load_check_with_known_cause(load_check, monkeypatch, [NO_BUG] * 9 + [NEW_BUG])
+    result, observations = rerun_steps(engine, NEW_BUG, known=known)
+    assert [item.scenario for item in result.candidates] == list(observations.regression_scenarios) != []
+
+
+def test_new_bug_in_no_other_timing_is_undecided_and_no_duplicate(load_check, monkeypatch):
+    engine, known = load_check_with_known_cause(load_check, monkeypatch, [NO_BUG])
+    [candidate] = rerun_steps(engine, NEW_BUG, known=known)[0].candidates
+    minimized, observations = engine.analyze(candidate, known).minimized, engine.take_observations()
+    assert minimized.scenario in observations.undecided_scenarios and not observations.regression_scenarios
+
+
+def test_bug_that_the_base_has_in_another_timing_stays_a_duplicate(load_check, monkeypatch):
+    engine, known = load_check_with_known_cause(load_check, monkeypatch, [NEW_BUG] * 9 + [OLD_BUG])
+    result, observations = rerun_steps(engine, NEW_BUG, known=known)
+    assert not (result.candidates or observations.regression_scenarios or observations.undecided_scenarios)
 
 
 def test_trap_that_the_base_lacks_gets_a_report_among_many_that_it_has(load_check):

@@ -17,7 +17,8 @@ MAX_CHANGE_LENGTH: Final = 256
 CheckVerdict = Literal["passed", "failed", "incomplete", "unavailable"]
 ItemKind = Literal["divergence"] | ReportKind
 # `base`: it reproduces on the base. `new`: it does not, and has passed its replays, if it is a divergence.
-ItemStatus = Literal["pending", "base", "new"]
+# `undecided`: the base has a similar cause, and too few timings of its scenario show it to tell them apart.
+ItemStatus = Literal["pending", "base", "new", "undecided"]
 
 CHECK_EXIT_CODES: Final[dict[CheckVerdict, int]] = {
     "passed": 0,

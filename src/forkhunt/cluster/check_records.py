@@ -23,6 +23,8 @@ class StoredItem(Record):
     symptom: str = ""
     finder: str = ""
     confirmation_count: int = 0
+    # Whether its scenario is one of `Observations.undecided_scenarios`.
+    is_undecided: bool = False
 
 
 class BaseCheckRecord(Record, tag=True):

@@ -74,6 +74,7 @@ def add_check_step(reason: Reason, check: str, clients: Iterable[str]) -> Reason
         "quarantined": NextStep(OPERATOR, "remove the cause of the failures, which the workers' logs show"),
         "minimum": NextStep(team, "check that the build finalizes values, and give the check more budget"),
         "rejected": NextStep(team, "keep the build within the simulator's limits"),
+        "undecided": NextStep(team, "fix the bug of the base, and run the check against the fixed builds"),
         "unreproduced": NextStep(team, "rule out a nondeterministic build, and run the check again"),
     }
     code = "unreproduced" if reason.code == "unconfirmed" else reason.code

@@ -1,8 +1,9 @@
 """Runs what a check finds on the builds of its base too (journal/decisions/check-against-base.md).
 
 A problem is *shared* if the base has exactly the same one in that scenario, so it needs no triage. It is a
-*regression* if most timings of its scenario show it, and none does on the base. Both hold whatever other bugs
-the base has. Only what is neither depends on the duplicate test and the test of a fix.
+*regression* if enough timings of its scenario show it, and none does on the base. With fewer, it is
+*undecided*, and the check cannot pass. These hold whatever other bugs the base has. Only a problem whose
+symptom the base shows in that scenario depends on the duplicate test and the test of a fix.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
@@ -21,6 +22,7 @@ from forkhunt.model.scenario import Scenario
 from forkhunt.model.scenario_codec import decode_scenario, encode_scenario
 from forkhunt.model.work import Analysis, ExploreResult, Observations, SharedHit, SharedReport
 from forkhunt.observers.symptoms import list_symptoms
+from forkhunt.runtimes.work_clock import WorkBudget
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import Hit, RunResult
 from forkhunt.simulator.simulator import Simulator, suppress_step_errors
@@ -45,6 +47,14 @@ class _Novelty(IntEnum):
     ABSENT = 2
 
 
+class _Evidence(IntEnum):
+    """How strongly the timings of a scenario show that the base lacks its problem."""
+
+    IN_BASE = 0
+    UNDECIDED = 1
+    REGRESSION = 2
+
+
 class BaseComparison:
     """Compares the builds of `simulator` with `base_builds`, which have the same names."""
 
@@ -55,6 +65,7 @@ class BaseComparison:
         self._shared_hits: dict[tuple[str, ...], SharedHit] = {}
         self._shared_reports: list[SharedReport] = []
         self._regressions: list[bytes] = []
+        self._undecided: list[bytes] = []
 
     @cached_property
     def _base(self) -> Simulator:
@@ -62,13 +73,14 @@ class BaseComparison:
         return hide_runs(BuildComparison(self._simulator, self.base_builds).old_simulator)
 
     def take_observations(self) -> Observations:
-        """Return the shared problems and the regressions since the previous call."""
+        """Return the shared problems, the regressions and the undecided ones since the previous call."""
         observations = Observations(
             shared_hits=tuple(self._shared_hits.values()),
             shared_reports=tuple(self._shared_reports),
             regression_scenarios=tuple(self._regressions),
+            undecided_scenarios=tuple(self._undecided),
         )
-        self._shared_hits, self._shared_reports, self._regressions = {}, [], []
+        self._shared_hits, self._shared_reports, self._regressions, self._undecided = {}, [], [], []
         return observations
 
     def find_unshared_hit(self, hit: Hit) -> Hit | None:
@@ -91,20 +103,24 @@ class BaseComparison:
     def analyze_hit(
         self, simulator: Simulator, hit: Hit, known_causes: Sequence[Cause], *, is_sample: bool
     ) -> Analysis:
-        """As in triage/analysis.py. No known cause explains a regression, and its form stays one."""
-        is_regression = self.mark_regression(encode_scenario(hit.scenario))
-        known_causes, accept_hit = () if is_regression else known_causes, self._create_hit_filter(hit)
+        """As in triage/analysis.py. No known cause explains what the base does not show, in any form."""
+        evidence = self.compare_timings(encode_scenario(hit.scenario))
+        if evidence or self._has_other_output(hit.scenario, hit.divergence):
+            known_causes = ()
+        accept_hit = self._create_hit_filter(hit)
         analysis = analyze_hit(simulator, hit, known_causes, is_sample=is_sample, accept_hit=accept_hit)
         minimized = analysis.minimized
-        if minimized and not self.mark_regression(minimized.scenario) and is_regression:
+        if minimized and self.compare_timings(minimized.scenario) < evidence:
             minimized = attach_inputs(simulator, create_reproduction(*hit))
         candidates = tuple(item for item in analysis.candidates if not self._is_candidate_shared(item))
         return structs.replace(analysis, minimized=minimized, candidates=candidates)
 
     def choose_report_form(self, report: Report, minimized: Report) -> Report:
-        """Return `minimized`, unless only the original `report` is a regression."""
-        is_regression = self.mark_regression(minimized.minimized_scenario or report.scenario, report)
-        return report if not is_regression and self.mark_regression(report.scenario, report) else minimized
+        """Return `minimized`, unless the original `report` is better evidence that the base lacks it."""
+        evidence = self.compare_timings(form := minimized.minimized_scenario or report.scenario, report)
+        if evidence == _Evidence.REGRESSION or form == report.scenario:
+            return minimized
+        return report if self.compare_timings(report.scenario, report) > evidence else minimized
 
     def _is_candidate_shared(self, candidate: Reproduction) -> bool:
         result = self._run_base(decode_scenario(candidate.scenario, self._simulator.protocol))
@@ -122,44 +138,66 @@ class BaseComparison:
 
         return accept_hit
 
-    def mark_regression(self, encoded: bytes, report: Report | None = None) -> bool:
-        """Test whether the scenario `encoded` is a regression, and record that. `report` is what it shows."""
+    def compare_timings(self, encoded: bytes, report: Report | None = None) -> _Evidence:
+        """Run timings of the scenario `encoded` on both sets of builds, and record what they show.
+
+        `report` is the problem of `encoded`. Without one, all its divergences and blocking reports count.
+        """
         scenario = decode_scenario(encoded, self._simulator.protocol)
-        problems, random = self._list_regressions(scenario, report), Random(encoded)
-        miss_counts = dict.fromkeys(problems, 0)
-        for _ in range(tuning.REGRESSION_TRIAL_COUNT):
-            if not miss_counts:
+        hit_counts, random = dict.fromkeys(self._list_regressions(scenario, report), 0), Random(encoded)
+        budget = WorkBudget(tuning.MAX_REGRESSION_WORK)
+        for index in range(tuning.MAX_REGRESSION_TIMING_COUNT):
+            if not hit_counts or (budget.is_spent and index >= tuning.MIN_REGRESSION_TIMING_COUNT):
                 break
             variant = shift_timing(random, scenario)
-            base_problems = _find_problems(self._base, variant, report)
+            if (base_problems := _find_problems(self._base, variant, report)) is None:
+                continue
             problems = _find_problems(self._simulator, variant, report) or set()
-            miss_counts = {
-                problem: miss_count
-                for problem, previous_count in miss_counts.items()
-                if (miss_count := previous_count + (problem not in problems)) <= tuning.MAX_REGRESSION_MISSES
-                and base_problems is not None
-                and problem not in base_problems
-            }
-        self._regressions += [encoded] * bool(miss_counts)
-        return bool(miss_counts)
+            absent = hit_counts.keys() - base_problems
+            hit_counts = {key: hit_counts[key] + (key in problems) for key in absent}
+            if tuning.REGRESSION_HIT_COUNT in hit_counts.values():
+                self._regressions.append(encoded)
+                return _Evidence.REGRESSION
+        self._undecided += [encoded] * bool(hit_counts)
+        return _Evidence.UNDECIDED if hit_counts else _Evidence.IN_BASE
 
     def remove_shared_reports(self, task_reports: Iterable[Report]) -> tuple[Report, ...]:
         """Return `task_reports` without the blocking occurrences that the base shares."""
         return tuple(filter(None, map(self._remove_shared_occurrences, task_reports)))
 
     def add_regression(self, result: ExploreResult, kept_scenarios: tuple[bytes, ...]) -> ExploreResult:
-        """Return `result` with a candidate or a report of the first regression that would get no triage."""
+        """Return `result` with a candidate or a report of its first duplicate that the base does not show."""
         for report in result.reports:
-            for scenario in (report.scenario, *report.other_scenarios) if report.is_blocking else ():
-                if self.mark_regression(scenario, report):
+            for encoded in (report.scenario, *report.other_scenarios) if report.is_blocking else ():
+                if self.compare_timings(encoded, report):
                     return structs.replace(
-                        result, reports=(_move_report(self._simulator, report, scenario), *result.reports)
+                        result, reports=(_move_report(self._simulator, report, encoded), *result.reports)
                     )
         duplicates = (item.tied_scenarios + item.ambiguous_scenarios for item in result.duplicates)
         for encoded in dict.fromkeys(item for group in (*duplicates, kept_scenarios) for item in group):
-            if self.mark_regression(encoded):
-                return self._add_problems(result, decode_scenario(encoded, self._simulator.protocol))
+            scenario = decode_scenario(encoded, self._simulator.protocol)
+            if self.compare_timings(encoded):
+                return self._add_problems(result, scenario)
+            if candidate := self._find_other_output(scenario):
+                return structs.replace(result, candidates=(candidate, *result.candidates))
         return result
+
+    def _find_other_output(self, scenario: Scenario) -> Reproduction | None:
+        if run := _run_scenario(self._simulator, scenario, None):
+            for divergence in run.divergences:
+                if self._has_other_output(scenario, divergence):
+                    return attach_inputs(self._simulator, create_reproduction(scenario, run, divergence))
+        return None
+
+    def _has_other_output(self, scenario: Scenario, divergence: Divergence) -> bool:
+        """Test whether the base diverges at that height too, with one side equal and another different.
+
+        A shift in timing would change the inputs of all sides, so the run can have both an old and a new bug.
+        """
+        result, sides = self._run_base(scenario), _get_sides(divergence)
+        others = (item for item in result.divergences if item.height == divergence.height) if result else ()
+        is_fork = _get_symptom(self._simulator, divergence) == ()
+        return not is_fork and any(0 < len(sides & _get_sides(item)) < len(sides) for item in others)
 
     def _add_problems(self, result: ExploreResult, scenario: Scenario) -> ExploreResult:
         simulator, problems = self._simulator, self._list_regressions(scenario, None)
@@ -205,7 +243,7 @@ class BaseComparison:
     def _list_regressions(self, scenario: Scenario, report: Report | None) -> set[Hashable]:
         problems = _find_problems(self._simulator, scenario, report) or set()
         base_problems = _find_problems(self._base, scenario, report) if problems else None
-        return set() if base_problems is None else problems - base_problems
+        return problems - (base_problems or set())
 
     def _compute_novelty(self, hit: Hit) -> _Novelty:
         result = self._run_base(hit.scenario)
@@ -249,7 +287,11 @@ def _list_blocking(scenario: Scenario, result: RunResult) -> Iterator[Hashable]:
 
 
 def _get_values(divergence: Divergence) -> Hashable:
-    return divergence.height, tuple((side.value, side.clients) for side in divergence.sides)
+    return divergence.height, _get_sides(divergence)
+
+
+def _get_sides(divergence: Divergence) -> frozenset[Hashable]:
+    return frozenset((side.value, side.clients) for side in divergence.sides)
 
 
 def _get_symptom(simulator: Simulator, divergence: Divergence) -> Hashable:

@@ -322,6 +322,8 @@ class Observations(Record):
     shared_hits: tuple[SharedHit, ...] = ()
     shared_reports: tuple[SharedReport, ...] = ()
     regression_scenarios: tuple[bytes, ...] = ()
+    # As those, but their problem shows in too few timings to rule out that the base has it too.
+    undecided_scenarios: tuple[bytes, ...] = ()
     # The first error of each task's `Statistics.rejected_scenario_count`.
     rejections: tuple[str, ...] = ()
 

@@ -14,6 +14,7 @@ from forkhunt.cluster.check_api import CheckItem, CheckStatus, ItemStatus
 _STATUS_TEXTS: Final[dict[ItemStatus, str]] = {
     "new": "new",
     "base": "also in the base",
+    "undecided": "similar to a cause of the base",
     "pending": "triage unfinished",
 }
 

@@ -12,7 +12,7 @@ _PUBLIC_CODES: Final = frozenset(
     (
         "finding", "open", "stopped", "repeated_build", "minimum", "restored", "work", "rejected", "unsaved",
         "omitted_hits", "dropped_hits", "unconfirmed", "unexplained", "unavailable", "retired",
-        "cancelled", "concurrent",
+        "cancelled", "concurrent", "undecided",
     )
 )  # fmt: skip
 

@@ -3,7 +3,12 @@
 import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
 import { formatCount, formatDate, formatDuration } from "./format.js";
 
-const ITEM_STATUSES = { new: "new", base: "also in the base", pending: "triage unfinished" };
+const ITEM_STATUSES = {
+  new: "new",
+  base: "also in the base",
+  undecided: "similar to a cause of the base",
+  pending: "triage unfinished",
+};
 
 function formatReason({ message, owner, action }) {
   return owner ? `${message} (owner: ${owner}, to ${action})` : message;

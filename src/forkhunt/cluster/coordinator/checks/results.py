@@ -96,6 +96,7 @@ class _ResultWriter:
         self._known: list[KnownCause] = []
         self._problems: list[Reason] = []
         self._regressions = submission.outcome.observations.regression_scenarios
+        self._undecided = submission.outcome.observations.undecided_scenarios
 
     def create_record(self) -> CheckAdvanced:
         submission, statistics = self._submission, Statistics()
@@ -148,19 +149,21 @@ class _ResultWriter:
 
     def _add_evidence(self, evidence: Observations) -> None:
         for candidate in evidence.candidates:
-            if candidate.scenario not in self._regressions or not self._has_new_item():
+            is_absent = candidate.scenario in (*self._regressions, *self._undecided)
+            if not is_absent or self._needs_own_item(candidate.scenario):
                 self._add_candidate(self._create_task_id("analyze", candidate), candidate, is_sample=False)
         self._add_samples(evidence.duplicates)
         for report in evidence.reports:
             if report.is_blocking or report.kind in self._check.start.base.gate.blocking_reports:
                 self._add_report(report)
 
-    def _has_new_item(self) -> bool:
-        return "new" in (*self._check.statuses.values(), *self._statuses.values())
-
-    def _is_first_regression(self, scenario: bytes) -> bool:
-        """Such a scenario becomes an item, however many others have had its symptom or its signature."""
-        return scenario in self._regressions and not self._has_new_item()
+    def _needs_own_item(self, scenario: bytes) -> bool:
+        """Test whether `scenario` can change the verdict, whichever items have its symptom or signature."""
+        if "new" in (*self._check.statuses.values(), *self._statuses.values()):
+            return False
+        items = *self._check.items.values(), *self._items
+        is_first_undecided = scenario in self._undecided and not any(item.is_undecided for item in items)
+        return scenario in self._regressions or is_first_undecided
 
     def _add_shared_items(self, observations: Observations) -> None:
         for hit in observations.shared_hits:
@@ -205,7 +208,7 @@ class _ResultWriter:
 
     def _add_report(self, report: Report) -> None:
         symptom = _compute_symptom(report)
-        limit = None if self._is_first_regression(report.scenario) else tuning.MAX_CHECK_REPORTS_PER_SYMPTOM
+        limit = None if self._needs_own_item(report.scenario) else tuning.MAX_CHECK_REPORTS_PER_SYMPTOM
         if task_id := self._create_task_id(symptom, report.scenario, limit):
             if report.is_blocking:
                 position = self._log.append_payload(report)
@@ -227,7 +230,7 @@ class _ResultWriter:
             self._problems.append(Reason("unreproduced", message, summary=message))
         elif minimized := analysis.minimized:
             causes = (stored.cause for stored in self._check.items.values() if not stored.symptom)
-            if self._is_first_regression(minimized.scenario) or not any(
+            if self._needs_own_item(minimized.scenario) or not any(
                 item and item.signature == cause.signature and can_share_id(cause, item) for item in causes
             ):
                 form = self._log.append_payload(minimized)
@@ -243,7 +246,7 @@ class _ResultWriter:
         symptom, cause = _compute_symptom(report), report.cause
         # Replays decode a report's `scenario`.
         scenario = report.minimized_scenario or report.scenario
-        earlier = () if self._is_first_regression(scenario) else (*self._check.items.values(), *self._items)
+        earlier = () if self._needs_own_item(scenario) else (*self._check.items.values(), *self._items)
         for stored in earlier:
             is_same = (
                 stored.cause and cause and cause.is_exact and compare_causes(cause, stored.cause) == "same"
@@ -270,7 +273,8 @@ class _ResultWriter:
     def _add_item(self, stored: StoredItem, scenario: bytes) -> None:
         """List `stored`, and add its trial on the base, unless its `scenario` is a regression."""
         check_id, forms = self._check.id, (stored.form,)
-        self._items.append(stored)
+        is_undecided = scenario in self._undecided and scenario not in self._regressions
+        self._items.append(structs.replace(stored, is_undecided=is_undecided))
         if scenario in self._regressions:
             self._add_trial(stored, reproduces=False)
             return
@@ -287,7 +291,9 @@ class _ResultWriter:
         self._tasks[task.id] = task
 
     def _add_trial(self, stored: StoredItem, reproduces: bool) -> None:
-        self._statuses[stored.item.id] = "base" if reproduces else "new"
+        # The trial cannot tell two causes with one function and symptom apart.
+        similar: ItemStatus = "undecided" if stored.is_undecided else "base"
+        self._statuses[stored.item.id] = similar if reproduces else "new"
         task_ids = () if reproduces else list_confirmation_ids(self._check, stored)
         for index, task_id in enumerate(task_ids):
             self._tasks[task_id] = ConfirmTask(

@@ -31,7 +31,7 @@ def get_item_status(check: CheckState, stored: StoredItem) -> ItemStatus:
     is_confirmed = check.completed_ids.issuperset(list_confirmation_ids(check, stored)) and all(
         problem.item != stored.item.id for problem in check.problems
     )
-    return status if status == "base" or is_confirmed else "pending"
+    return status if status != "new" or is_confirmed else "pending"
 
 
 def list_new_items(check: CheckState) -> list[StoredItem]:
@@ -145,6 +145,8 @@ def _find_missing_evidence(check: CheckState) -> Iterator[Reason]:
         yield Reason("concurrent", "a second coordinator added a task while the check ended")
     if count := sum(item.status == "pending" for item in _list_items(check)):
         yield Reason("unconfirmed", f"causes whose triage has not ended: {count}")
+    if count := sum(status == "undecided" for status in check.statuses.values()):
+        yield Reason("undecided", f"causes that are too rare to tell from a similar one of the base: {count}")
     # The minimums of the base are for a whole campaign.
     statistics, gate = check.statistics, GateOptions()
     counts = {"unique scenarios": (statistics.unique_scenario_count, gate.min_unique_scenarios)}

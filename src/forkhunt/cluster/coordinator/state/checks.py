@@ -22,7 +22,7 @@ from forkhunt.model.work import Statistics
 
 # Of concurrent results of one check, or of one item, the last in this order counts.
 _VERDICT_ORDER: Final = ("incomplete", "passed", "failed")
-_STATUS_ORDER: Final = ("pending", "new", "base")
+_STATUS_ORDER: Final = ("pending", "new", "undecided", "base")
 
 
 def replace_builds(base: BuildSet, spec: CheckSpec) -> BuildSet:
