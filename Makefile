@@ -34,6 +34,7 @@ lint: $(INSTALLED)
 # Keeps the current pins where it can. LOCK_FLAGS=--upgrade takes the newest versions.
 lock:
 	$(BIN)/uv pip compile pyproject.toml --extra dev --python-version 3.11 --python-platform linux \
+		--no-emit-package setuptools \
 		--no-annotate --custom-compile-command "make lock" --quiet --output-file requirements.txt $(LOCK_FLAGS)
 
 $(BIN)/uv:

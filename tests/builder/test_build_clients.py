@@ -1,4 +1,5 @@
 import difflib
+import importlib.metadata
 import secrets
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
 
 from forkhunt.builder.build import build_clients
 from forkhunt.cli.main import run_command
@@ -218,10 +220,28 @@ def test_wheel_builds_the_clients_outside_the_checkout(tmp_path, clean_builds):
     assert get_digests(tmp_path / "output") == get_digests(clean_builds)
 
 
-def test_lock_file_satisfies_every_dependency():
-    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+def read_pins():
     lines = (REPOSITORY / "requirements.txt").read_text().splitlines()
-    pins = dict(line.partition(" ;")[0].split("==") for line in lines if not line.startswith("#"))
+    return dict(line.partition(" ;")[0].split("==") for line in lines if not line.startswith("#"))
+
+
+def test_lock_file_is_a_valid_constraint_for_pip():
+    """The deployment guide and the Containerfile use pip, which ignores the overrides of uv."""
+    pins = read_pins()
+    conflicts = [
+        f"{distribution.name} needs {requirement}"
+        for distribution in importlib.metadata.distributions()
+        if canonicalize_name(distribution.name) in pins
+        for requirement in map(Requirement, distribution.requires or ())
+        if requirement.marker is None or requirement.marker.evaluate({"extra": ""})
+        if (pin := pins.get(canonicalize_name(requirement.name)))
+        and not requirement.specifier.contains(pin, prereleases=True)
+    ]
+    assert conflicts == []
+
+
+def test_lock_file_satisfies_every_dependency():
+    project, pins = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"], read_pins()
     for requirement in map(Requirement, project["dependencies"] + project["optional-dependencies"]["dev"]):
         assert requirement.name in pins, "run `make lock`"
         assert pins[requirement.name] in requirement.specifier, "run `make lock`"
