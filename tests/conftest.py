@@ -9,6 +9,7 @@ import pytest
 
 from forkhunt.builder import build
 from forkhunt.engine.local import LocalEngine, create_engine
+from forkhunt.files.compilation_listener import run_listener
 from forkhunt.files.loading import load_campaign
 from forkhunt.simulator.simulator import Simulator
 
@@ -20,6 +21,15 @@ def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterato
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(path))
         yield
+
+
+@pytest.fixture
+def counted_runs():
+    """A list with one item for each run that a line of progress would count."""
+    runs = []
+    token = run_listener.set(lambda: runs.append(None))
+    yield runs
+    run_listener.reset(token)
 
 
 @pytest.fixture(scope="session")

@@ -115,7 +115,7 @@ def test_the_other_timing_hides_the_bug_from_the_stored_scenario(directory, caps
 
 
 @pytest.mark.parametrize("jobs", [1, 2])
-def test_names_the_commit_among_30_that_shift_timing_or_do_not_build(history, jobs):
+def test_names_the_commit_among_30_that_shift_timing_or_do_not_build(history, counted_runs, jobs):
     history.add_commits(*["plain"] * 4, "missing", *["shifted"] * 6)
     history.add_commits(*["hidden"] * 3, "missing", "garbage", "trap", *["hidden"] * 5, *["bug"] * 8)
     (history.path / "state").write_text("an uncommitted edit")
@@ -123,6 +123,7 @@ def test_names_the_commit_among_30_that_shift_timing_or_do_not_build(history, jo
     assert (exit_code, result["commit"], result["unbuilt_commits"]) == (0, history.commits[11], [])
     assert result["hit_count"] == 10 < result["run_count"] <= result["good_run_count"]
     assert result["build_count"] < 16
+    assert len(counted_runs) >= result["run_count"] + result["good_run_count"]
     assert history.run_git("status", "--short", "--branch") == "## main\n M state"
 
 

@@ -309,7 +309,7 @@ def test_fixed_builds_reach_the_state_that_mattered(run_text, simulate, clean_bu
 
 @pytest.mark.parametrize("is_fixed", [True, False])
 def test_verification_has_one_result_on_any_number_of_processes(
-    run_text, simulate, build_clients, monkeypatch, is_fixed
+    run_text, simulate, build_clients, monkeypatch, counted_runs, is_fixed
 ):
     monkeypatch.setattr("forkhunt.triage.verification.parallel._SERIAL_DURATION_S", 0)
     bugs, patches = ["flush-recaches-closed-account"], Path(__file__).parents[1] / "history" / "patches"
@@ -323,7 +323,9 @@ def test_verification_has_one_result_on_any_number_of_processes(
         "forkhunt.triage.verification.trials.TrialRunner.replay_run",
         lambda *_: pytest.fail("a stored scenario did not run in the pool"),
     )
+    counted_runs.clear()
     parallel = json.loads(run_text(*arguments, "2"))
+    assert len(counted_runs) >= parallel["variant_count"]
     assert serial["fix"] == parallel["fix"] and (serial["fix"] == "fixed") == is_fixed
     assert (serial["evidence"], serial["diverging_seed"]) == (
         parallel["evidence"],

@@ -4,7 +4,7 @@ import multiprocessing
 import signal
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future, ProcessPoolExecutor
 from functools import lru_cache
 from itertools import chain, count, islice
@@ -12,6 +12,7 @@ from random import Random
 from typing import Final, NamedTuple
 
 from forkhunt.files.bundle import Bundle
+from forkhunt.files.compilation_listener import run_listener
 from forkhunt.files.plugins import load_protocol
 from forkhunt.fuzzer.neighbors import NeighborGenerator, shift_timing
 from forkhunt.model.build import Build
@@ -27,7 +28,6 @@ from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.verification.forms import FindingForm, Form, ReportForm
 
 _VALIDATION_TIMING_COUNT: Final = 3
-_PROGRESS_INTERVAL_S: Final = 5
 
 _Builds = tuple[tuple[str, Build], ...]
 
@@ -103,13 +103,7 @@ def _find_earlier_problem(subject: _Subject, original: RunResult, result: RunRes
 class SymptomSearch:
     """Runs on up to `process_count` processes, until `close`. No result depends on their number."""
 
-    def __init__(
-        self,
-        bundle: Bundle,
-        clients: Iterable[str],
-        process_count: int,
-        report_progress: Callable[[str], None],
-    ) -> None:
+    def __init__(self, bundle: Bundle, clients: Iterable[str], process_count: int) -> None:
         item = bundle.report or bundle.minimized or bundle.original
         assert item is not None  # `Bundle` guarantees it.
         self._subject = _Subject(bundle.protocol, tuple(bundle.builds.items()), item, frozenset(clients))
@@ -118,7 +112,7 @@ class SymptomSearch:
             raise InputError("the bundle does not reproduce on its own builds; see `forkhunt replay`")
         # A variant that shows the bug at one commit is the likeliest to show it at the next.
         self._known_hits = [form.scenario]
-        self._process_count, self._report_progress = process_count, report_progress
+        self._process_count = process_count
         # Only the parent handles Ctrl-C. A fork would copy the sandboxes of native builds.
         self._executor = ProcessPoolExecutor(
             process_count,
@@ -151,16 +145,6 @@ class SymptomSearch:
     def _run_trials(
         self, builds: Mapping[str, Build], trials: Iterable[Scenario | int]
     ) -> Iterator[Scenario | None]:
-        report_s = time.monotonic() + _PROGRESS_INTERVAL_S
-        for run_count, hit in enumerate(self._map_trials(builds, trials), 1):
-            if time.monotonic() >= report_s:
-                self._report_progress(f"  {run_count:,} runs so far")
-                report_s = time.monotonic() + _PROGRESS_INTERVAL_S
-            yield hit
-
-    def _map_trials(
-        self, builds: Mapping[str, Build], trials: Iterable[Scenario | int]
-    ) -> Iterator[Scenario | None]:
         arguments, remaining = (self._subject, tuple(builds.items())), iter(trials)
         if self._process_count == 1:
             yield from (_run_trial(*arguments, trial) for trial in remaining)
@@ -171,7 +155,9 @@ class SymptomSearch:
                     pending.append(self._executor.submit(_run_trial, *arguments, trial))
                 if not pending:
                     return
-                yield pending.popleft().result()
+                hit = pending.popleft().result()
+                run_listener.get()()
+                yield hit
         finally:
             for future in pending:
                 future.cancel()

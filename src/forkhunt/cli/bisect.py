@@ -95,7 +95,7 @@ def run_bisect(
         content = split_build(bundle.builds[client])[0]
         clients = [name for name, build in bundle.builds.items() if split_build(build)[0] == content]
         builds = replace_builds(bundle.builds, replacements)
-        with closing(SymptomSearch(bundle, clients, job_count or get_core_count(), print_progress)) as search:
+        with closing(SymptomSearch(bundle, clients, job_count or get_core_count())) as search:
             bisector = Bisector(repository, search, builds, clients, timeout_s, print_progress)
             result = bisector.find_first_bad_commit(*commits)
         is_conclusive = result.has_strong_evidence and not result.unbuilt_commits

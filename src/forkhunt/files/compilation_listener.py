@@ -17,7 +17,7 @@ progress_listener: Final[ContextVar[Callable[[], None]]] = ContextVar(
 )
 
 
-# Is called after each run, on any runtime.
+# Is called after each run, on any runtime, and after each trial that a pool of processes returns.
 run_listener: Final[ContextVar[Callable[[], None]]] = ContextVar("run_listener", default=lambda: None)
 
 

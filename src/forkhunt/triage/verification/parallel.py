@@ -10,6 +10,7 @@ from functools import lru_cache
 from itertools import islice
 from typing import Final
 
+from forkhunt.files.compilation_listener import run_listener
 from forkhunt.files.plugins import load_protocol
 from forkhunt.model.build import Build
 from forkhunt.model.work import VerifyRequest
@@ -100,7 +101,9 @@ class TrialPool:
                     return
                 trial, future = pending.popleft()
                 self._on_trial(trial)
-                yield future.result()
+                result = future.result()
+                run_listener.get()()
+                yield result
         finally:
             for _, future in pending:
                 future.cancel()
