@@ -64,6 +64,11 @@ def test_text_lists_functions_and_ranges_of_lines(reports):
     assert "    functions: undo\n    lines: 1, 4-9\n\nnative: not measured" in text
 
 
+def test_build_without_a_selected_file_is_not_called_unprobed(reports):
+    text = format_report("campaign-1", 100, {"c-1": reports["c-1"].select_files(["*.go"])}, {})
+    assert text.endswith("\n\nc-1: no source file matches")
+
+
 def test_lcov_has_one_record_for_each_file(reports):
     assert format_lcov(reports).splitlines() == [
         *("TN:c_1", "SF:a b.c", "FN:1,apply", "FN:7,undo", "FNDA:1,apply", "FNDA:0,undo", "FNF:2", "FNH:1"),

@@ -120,6 +120,14 @@ def test_prune_frees_only_what_no_evidence_needs(cluster):
     assert run_campaign(cluster, Behavior(bugs={"bug": 5000})).verdict.verdict == "blocked"
 
 
+def test_coverage_of_pruned_builds_names_the_prune(cluster):
+    campaign = run_and_retire(cluster, OLD)
+    prune(cluster)
+    coverage = cluster.admin.get_coverage(campaign)
+    assert coverage.builds
+    assert coverage.unavailable_reasons == dict.fromkeys(coverage.builds, "these builds were pruned")
+
+
 def test_pruned_builds_are_never_clean(cluster):
     campaign = run_and_retire(cluster, OLD)
     prune(cluster)

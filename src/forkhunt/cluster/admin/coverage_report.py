@@ -26,6 +26,7 @@ class BuildReport(NamedTuple):
     code: CodeSet
     unexecuted: CodeSet
     first_lines: dict[tuple[str, str], int]
+    is_filtered: bool = False
 
     def select_files(self, patterns: Collection[str]) -> "BuildReport":
         """Return the report of the source files that match any of the shell-style `patterns`."""
@@ -39,7 +40,7 @@ class BuildReport(NamedTuple):
             function_count=code.count_functions(),
             executed_function_count=code.count_functions() - unexecuted.count_functions(),
         )
-        return self._replace(summary=summary, code=code, unexecuted=unexecuted)
+        return self._replace(summary=summary, code=code, unexecuted=unexecuted, is_filtered=True)
 
     def describe_json(self) -> dict[str, object]:
         functions = [
@@ -82,6 +83,9 @@ def _list_text_lines(name: str, report: BuildReport | None, unavailable_reason: 
             if unavailable_reason
             else f"{name}: not measured yet"
         )
+        return
+    if report.is_filtered and not report.code:
+        yield f"{name}: no source file matches"
         return
     yield f"{name}: {format_coverage(report.summary)}"
     yield f"  last new code after {report.summary.last_gain_scenario_count:,} scenarios"

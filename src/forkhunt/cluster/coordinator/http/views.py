@@ -23,7 +23,7 @@ from forkhunt.cluster.coordinator.gate.grouping import get_merge_target, get_rep
 from forkhunt.cluster.coordinator.gate.later_campaigns import find_later_campaigns
 from forkhunt.cluster.coordinator.gate.reports import find_reports, list_culprits
 from forkhunt.cluster.coordinator.http import access
-from forkhunt.cluster.coordinator.state import reruns
+from forkhunt.cluster.coordinator.state import reruns, retirement
 from forkhunt.cluster.coordinator.state.rechecks import get_declared_culprit
 from forkhunt.cluster.coordinator.state.state import BuildState, CampaignState, CoordinatorState
 from forkhunt.cluster.records import OccurrenceSaved, ReportAdded
@@ -93,6 +93,8 @@ def describe_coverage(
         if name in names and name not in details
     }
     # Pruned builds have lost their coverage.
+    if retirement.is_pruned(state, state.builds[campaign.build_set].digest_key):
+        reasons = dict.fromkeys(names, "these builds were pruned")
     changes = evidence.describe_changes(state, campaign) if campaign.coverage else {}
     changes = {name: item for name, item in changes.items() if name in names}
     return CampaignCoverage(scenario_count, {name: details.get(name) for name in names}, reasons, changes)
