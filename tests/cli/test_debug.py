@@ -187,6 +187,17 @@ def test_webassembly_finding_continues_on_the_native_build(build_clients, tmp_pa
     assert re.search(r"Breakpoint 1, .*\(\*Node\).* at .*consensus\.go:49", output)
 
 
+def test_native_build_among_webassembly_ones_stops_where_it_executes_the_block(build_clients, tmp_path):
+    """The node's timers do not expire in its shadows, so those omit an earlier vote without any bug."""
+    name, bundle = "memo-size-cap", str(tmp_path / "bundle")
+    campaign, witness = build_clients([name]) / "campaign.toml", CLIENTS_DIRECTORY / "bugs" / name
+    assert run_command(["simulate", str(campaign), str(witness / "witness.toml"), "--output", bundle]) == 0
+    native = load_campaign(build_clients([name], runtime="native") / "campaign.toml")[1]["rust"].path
+    start, _ = run_gdb(bundle, options=("--build", f"rust={native}"))
+    # The node prevotes at 140 ms, and finalizes height 1 at 240 ms.
+    assert (start["client"], start["time_ms"]) == ("rust", 240)
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [(("--node", "3"), "expected a node from 0 to 2"), (("--listen", "1234"), "expected HOST:PORT")],

@@ -12,6 +12,7 @@ from forkhunt.model.behavior import Behavior, Deviation
 from forkhunt.model.finding import Report
 from forkhunt.model.scenario import Scenario
 from forkhunt.observers.deviations import run_with_shadows
+from forkhunt.observers.symptoms import is_fork
 from forkhunt.simulator.oracle import Divergence
 from forkhunt.simulator.result import RunResult
 from forkhunt.simulator.simulator import Simulator
@@ -47,7 +48,14 @@ def find_difference(
     """Return the deviation behind `divergence`, at a node that runs one of `suspects` where there is one."""
     scenario = truncate_scenario(decoder.formatter.scenario, divergence.height)
     deviation = find_causal_deviation(simulator, scenario, divergence, suspects)
-    return compare_builds(simulator, decoder, scenario, deviation) if deviation else None
+    if deviation is None:
+        return None
+    # Inexact shadows also vote differently without a bug, and no vote explains a difference in execution.
+    if not (
+        has_exact_shadows(simulator) or deviation.is_execution or is_fork(simulator.protocol, divergence)
+    ):
+        return None
+    return compare_builds(simulator, decoder, scenario, deviation)
 
 
 def move_difference(
