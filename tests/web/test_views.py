@@ -155,6 +155,19 @@ def test_finished_campaign_keeps_its_figures_after_a_later_one(cluster, start_pr
     expect(page.locator("#reports h2")).to_contain_text("on these builds, from any campaign")
 
 
+def test_chart_of_one_interval_shows_its_point(cluster, start_proxy, page):
+    page.goto(f"{start_proxy()}#{ScriptedWorker(cluster).run_clean_campaign()}")
+    expect(page.locator("figure")).to_have_count(3)
+    # One script draws and reads the charts, so that no refresh of the page comes between.
+    fills = page.evaluate("""async () => {
+        const url = new URL("charts.js", document.querySelector("script[src]").src);
+        const bucket = { scenario_count: 4, delivery_count: 9, open_unit_count: 0, feature_count: 3 };
+        (await import(url)).renderTimeline({ bucket_width_s: 5, buckets: [bucket], feature_count: 3 }, true);
+        return [...document.querySelectorAll("figure circle")].map((circle) => getComputedStyle(circle).fill);
+    }""")
+    assert len(fills) == 3 and "rgba(0, 0, 0, 0)" not in fills
+
+
 def test_team_sees_every_report_that_names_its_client(cluster, start_proxy, page):
     campaign = ScriptedWorker(cluster).run_clean_campaign()
     visible = [("alpha", "alpha stalls"), (None, "nodes of alpha, beta stopped")]
