@@ -127,7 +127,9 @@ def export_test(
     expectation: Expectation = "completion" if is_stall else "agreement"
     is_detected = judge_result(simulator.run(own_scenario), expectation) == "failed"
     if not is_detected:
-        omissions.append(f"The test has no scenario: a cluster of only {client} does not show the bug.")
+        omissions.append(
+            f"The test has no scenario: with {client} on every node, this one does not show the bug."
+        )
     elif fixed and judge_result(fixed.run(own_scenario), expectation) != "passed":
         omissions.append(f"The test has no scenario: a cluster of only the fixed {client} does not pass it.")
         is_detected = False
