@@ -21,7 +21,14 @@ real ext4 image for 2,997 of 3,000 sequences. In the other three, the difference
 | 525, 2301 | An append of 12 KiB that starts in an allocated block left the old size, after the page had been dropped from the cache. The guess is one large folio. |
 | 664 | A second truncation to zero did not make `fdatasync` commit. |
 
-In all three the model keeps more than Linux did, so it can miss a bug there, but accuses nobody. They were not corrected.
+In all three the model kept more than Linux did, so it could miss a bug there. Two sequences of six and nine operations gave the same states on Linux 7.3, three times each.
+
+| Revision | Change |
+|---|---|
+| `LARGE_FOLIOS` | If an append starts in a block and ends in a page without one, `tear` can also leave the old size. `lose` still leaves the end of that block, as Linux does if the page is in the cache. |
+| `REPEATED_TRUNCATIONS` | A truncation to zero is the state that a later truncation can restore without a commit. Before, only a sync of the file itself was. |
+
+The power loss reads the revision from the run's genesis, so a recording of 7df98ba keeps its files (`tests/native/repeated-truncation.bundle`).
 
 ## A write during a sync, in the weak model
 

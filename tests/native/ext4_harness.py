@@ -9,6 +9,7 @@ from pathlib import Path
 from random import Random
 
 from forkhunt.model import abi
+from forkhunt.model.revision import CURRENT_REVISION
 from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operations
 from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, ROOT_NUMBER, Tree, encode_tree, list_pages
@@ -44,6 +45,8 @@ _COMMAND_WEIGHTS = {
 
 class ModelDisk:
     """Each command opens and closes its file, as in `run_real_command`."""
+
+    revision = CURRENT_REVISION
 
     def __init__(self, tree: Tree | None = None, disks: tuple[str, ...] = ()) -> None:
         self._durable_tree = encode_tree(tree or Tree())
@@ -110,7 +113,7 @@ class ModelDisk:
     def lose_power(self, time_ms: int = 0) -> PowerLoss:
         records = abi.decode_records(self.volume.outbox.take())
         self._operations += [decode_operations(payload)[0] for _, _, payload in records]
-        return PowerLoss(self._durable_tree, self._operations, time_ms)
+        return PowerLoss(self._durable_tree, self._operations, time_ms, self.revision)
 
     def can_leave(self, state: State, time_ms: int = 0) -> bool:
         """Test whether some power loss on one disk leaves `state`."""
@@ -135,7 +138,7 @@ def _list_numbers(tree: Tree, number: int = ROOT_NUMBER, prefix: str = "") -> It
 def _can_hold(inode, writeback: Writeback | None, content: bytes | None) -> bool:
     if content is None or stat.S_ISDIR(inode.mode):
         return content is None and stat.S_ISDIR(inode.mode)
-    writeback = writeback or Writeback(inode)
+    writeback = writeback or Writeback(inode, CURRENT_REVISION)
     for index in list_pages(0, len(content)):
         page = content[index * PAGE_SIZE :][:PAGE_SIZE]
         versions = writeback.versions.get(index, [inode.pages.get(index)])

@@ -55,6 +55,11 @@ def test_finding_whose_upgrade_lacked_an_initial_file_still_replays():
     assert run_command(["replay", str(PROGRAMS.parent / "hidden-initial-file.bundle")]) == 0
 
 
+def test_finding_whose_second_truncation_committed_the_journal_still_replays():
+    # Commit 7df98ba saved this fork, in which a directory survives that the power loss would now remove.
+    assert run_command(["replay", str(PROGRAMS.parent / "repeated-truncation.bundle")]) == 0
+
+
 def test_report_whose_key_is_from_the_end_of_a_long_crash_dump_still_replays():
     # Commit 7df98ba saved this failure. Its key has a frame in panic.go, since the fatal line was cut off.
     assert run_command(["replay", str(PROGRAMS.parent / "long-dump.bundle")]) == 0

@@ -9,6 +9,7 @@ from random import Random
 import pytest
 from ext4_harness import ModelDisk, generate_command, read_model_state
 
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.runtimes.native.ext4.journal import MAX_DATA_AGE_MS, MAX_METADATA_AGE_MS
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE
 
@@ -90,6 +91,22 @@ def test_appended_write_is_usually_whole():
 def test_size_can_be_committed_before_the_data(commands, expected):
     contents = [state["a"] for state in list_states(create_disk(*commands))]
     assert (contents[0], set(contents)) == (expected[0], set(expected))
+
+
+LONG_APPEND = ("write", "a", 1, NEW * 3), ("fsync", "")
+SECOND_TRUNCATION = (
+    *(("truncate", "a", 0), ("fsync", ""), ("write", "a", 0, b"2")),
+    *(("mkdir", "d"), ("truncate", "a", 0), ("fdatasync", "a")),
+)
+
+
+@pytest.mark.parametrize(("commands", "content"), [(LONG_APPEND, b"1"), (SECOND_TRUNCATION, b"")])
+@pytest.mark.parametrize("revision", [Revision.MERGED_INITIAL_FILES, CURRENT_REVISION])
+def test_rare_state_of_a_real_image_is_possible_except_in_an_earlier_recording(commands, content, revision):
+    """Linux left both states, the first if the page was not in the cache before the append."""
+    disk = create_disk(*commands)
+    disk.revision = revision
+    assert ({"a": content, "log": OLD * 2} in list_states(disk)) == (revision == CURRENT_REVISION)
 
 
 def test_old_changes_are_durable_without_a_sync():

@@ -49,6 +49,10 @@ class Revision(IntEnum):
     STUB_POLLS_AND_LONG_READS = 8
     # The message of a failure has its fatal line, even if a dump of over 64 KiB follows that line.
     KEPT_FAILURE_LINES = 8
+    # In the ext4 model, an append that starts in a block and ends beyond it can leave the old size.
+    LARGE_FOLIOS = 8
+    # In the ext4 model, a truncation that only undoes the writes since the last one needs no commit.
+    REPEATED_TRUNCATIONS = 8
 
 
 CURRENT_REVISION = max(Revision)

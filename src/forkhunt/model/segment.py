@@ -5,7 +5,7 @@ import struct
 import zlib
 from typing import Final
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, json
 
 from forkhunt.model.events import EventTrigger
 from forkhunt.model.revision import CURRENT_REVISION, Revision
@@ -65,6 +65,14 @@ class StartPayload(Struct, omit_defaults=True):
     def get_revision(self) -> Revision:
         """Return the revision with which the nodes run."""
         return CURRENT_REVISION if self.revision is None else self.revision
+
+
+def decode_revision(genesis: bytes) -> Revision:
+    """Return the revision of a run with `genesis`. A plug-in's own format has the current one."""
+    try:
+        return json.decode(genesis, type=StartPayload).get_revision()
+    except (DecodeError, UnicodeDecodeError):
+        return CURRENT_REVISION
 
 
 def encode_message(message_type: int, height: int, round_number: int, body: bytes) -> bytes:

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 from forkhunt.model import abi
 from forkhunt.model.protocol import SectorLayout
+from forkhunt.model.revision import CURRENT_REVISION, Revision
 from forkhunt.model.scenario import Crash
 from forkhunt.runtimes.native.ext4.operations import VOLUME_FILE, decode_operations
 from forkhunt.runtimes.native.ext4.power_loss import PowerLoss
@@ -134,14 +135,19 @@ def crash_disk(
 
 
 def crash_ext4_disk(
-    disk: Disk, operations: Iterable[Operation], rule: Crash, seed: int, time_ms: int
+    disk: Disk,
+    operations: Iterable[Operation],
+    rule: Crash,
+    seed: int,
+    time_ms: int,
+    revision: Revision = CURRENT_REVISION,
 ) -> Disk:
     """As `crash_disk`, in the "ext4" model. `time_ms` is the node's monotonic clock."""
     if rule.disk == "wipe":
         return EMPTY_EXT4_DISK
     logged = (*disk.unsynced, *((kind, file, bytes(payload)) for kind, file, payload in operations))
     decoded = [operation for _, _, payload in logged for operation in decode_operations(payload)]
-    loss = PowerLoss(disk.durable_files[VOLUME_FILE], decoded, time_ms)
+    loss = PowerLoss(disk.durable_files[VOLUME_FILE], decoded, time_ms, revision)
     if rule.disk == "tear":
         tree = loss.draw_tree(Random(seed))
     else:

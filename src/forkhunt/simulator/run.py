@@ -15,7 +15,7 @@ from forkhunt.model.node_rules import list_edited_instances
 from forkhunt.model.protocol import Adversary, Message, Protocol
 from forkhunt.model.scenario import MAX_UINT64, Corrupt, Crash, DiskFault, Forge, Inject, Reset, Scenario
 from forkhunt.model.scenario_encoding import encode_genesis
-from forkhunt.model.segment import encode_exit
+from forkhunt.model.segment import decode_revision, encode_exit
 from forkhunt.runtimes.interface import Instance, Runtime, StepError
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.runtimes.work_clock import charge_work, exclude_work
@@ -352,9 +352,8 @@ class Run:
         seed = self.scenario.seed + memory["now"]
         if self._has_ext4:
             charge_work(_EXT4_OPERATION_WORK * (len(previous.disk.unsynced) + len(operations)))
-            return crash_ext4_disk(
-                previous.disk, operations, rule, seed, memory["now"] * memory["time_scale"]
-            )
+            time_ms, revision = memory["now"] * memory["time_scale"], decode_revision(self.genesis)
+            return crash_ext4_disk(previous.disk, operations, rule, seed, time_ms, revision)
         charge_work(_DISK_OPERATION_WORK * len(operations))
         return crash_disk(
             previous.disk, operations, rule, seed, self._get_free_disk_space, self.protocol.sector_layout

@@ -7,6 +7,7 @@ from typing import Final
 
 from msgspec import Struct
 
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.ext4.operations import (
     Fdatasync,
     Flush,
@@ -57,10 +58,10 @@ class Journal:
     however background commits fall, and that of `expected_ends` if there are none.
     """
 
-    def __init__(self, tree: Tree, operations: Sequence[Operation], time_ms: int) -> None:
+    def __init__(self, tree: Tree, operations: Sequence[Operation], time_ms: int, revision: Revision) -> None:
         self.certain_ends: defaultdict[int, int] = defaultdict(int)
         self.expected_ends: defaultdict[int, int] = defaultdict(int)
-        self._inodes = tree.inodes
+        self._inodes, self._revision = tree.inodes, revision
         self._changes: defaultdict[int, _InodeChanges] = defaultdict(_InodeChanges)
         self._file_sync_ends: defaultdict[int, int] = defaultdict(int)
         self._disk_sync_ends: defaultdict[int, int] = defaultdict(int)
@@ -102,6 +103,8 @@ class Journal:
                 for index, delayed_end in changes.delayed_ends.items()
                 if index * PAGE_SIZE < operation.size
             }
+            if not operation.size and self._revision >= Revision.REPEATED_TRUNCATIONS:
+                changes.unchanged_layout = 0, changes.layout_end
         elif isinstance(operation, Write):
             allocates = _has_new_pages(inode, operation)
             changes.needs_blocks |= allocates

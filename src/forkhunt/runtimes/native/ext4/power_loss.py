@@ -5,6 +5,7 @@ from random import Random
 
 from msgspec import structs
 
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.ext4.journal import Journal
 from forkhunt.runtimes.native.ext4.operations import ContentOperation, Install, Operation, SyncOperation
 from forkhunt.runtimes.native.ext4.tree import Tree, decode_tree
@@ -28,10 +29,13 @@ def _move_syncs_to_start(operations: Sequence[Operation]) -> list[Operation]:
 class PowerLoss:
     """A power loss at `time_ms`, after `operations` on the encoded `durable_tree`."""
 
-    def __init__(self, durable_tree: bytes, operations: Sequence[Operation], time_ms: int) -> None:
+    def __init__(
+        self, durable_tree: bytes, operations: Sequence[Operation], time_ms: int, revision: Revision
+    ) -> None:
+        self._revision = revision
         self._durable_tree, self._operations = durable_tree, _move_syncs_to_start(operations)
         self.cached_tree = decode_tree(durable_tree)
-        self.journal = Journal(self.cached_tree, self._operations, time_ms)
+        self.journal = Journal(self.cached_tree, self._operations, time_ms, revision)
 
     def replay_journal(self, commit_ends: Mapping[int, int]) -> tuple[Tree, dict[int, Writeback]]:
         """Return the tree if each disk has committed the first `commit_ends[disk]` operations.
@@ -52,7 +56,7 @@ class PowerLoss:
                 tree.apply_operation(operation)
             elif number in tree.inodes:
                 if number not in writebacks:
-                    writebacks[number] = Writeback(tree.inodes[number])
+                    writebacks[number] = Writeback(tree.inodes[number], self._revision)
                 writebacks[number].add_operation(operation, is_committed)
         return tree, writebacks
 

@@ -3,6 +3,7 @@
 from random import Random
 from typing import Final
 
+from forkhunt.model.revision import Revision
 from forkhunt.runtimes.native.ext4.operations import ContentOperation, Flush, RangeSync, Truncate, Write
 from forkhunt.runtimes.native.ext4.tree import PAGE_SIZE, Inode, list_pages
 
@@ -17,11 +18,14 @@ class Writeback:
     `inode` starts as the synced file. A version of None is a page without a block.
     """
 
-    def __init__(self, inode: Inode) -> None:
+    def __init__(self, inode: Inode, revision: Revision) -> None:
         self._inode = inode
+        self._has_large_folios = revision >= Revision.LARGE_FOLIOS
         self._cached = Inode(inode.mode, inode.disk, inode.size, dict(inode.pages))
         # In ascending order.
         self.sizes = [inode.size]
+        # A smaller size needs a folio of several pages.
+        self._usual_size = 0
         # Any other size needs a writeback in the middle of a write call.
         self._write_ends: set[int] = set()
         # By page index, from the oldest to the newest.
@@ -68,9 +72,15 @@ class Writeback:
             self._write_ends.add(self._cached.size)
             for index in list_pages(old_size, self._cached.size - old_size):
                 # The size on disk follows writeback, but a write into a block sets it at once.
+                size = min((index + 1) * PAGE_SIZE, self._cached.size)
                 if index in self._allocated and index in indexes:
-                    self.sizes.clear()
-                self.sizes.append(min((index + 1) * PAGE_SIZE, self._cached.size))
+                    # A folio sets the size only if its last written page has a block.
+                    if self._has_large_folios and indexes[-1] not in self._allocated:
+                        self._usual_size = size
+                        self._write_ends.add(size)
+                    else:
+                        self.sizes.clear()
+                self.sizes.append(size)
 
     def _add_truncation(self, size: int, is_committed: bool) -> None:
         old_pages, self._preallocated_size = self._cached.pages, size
@@ -92,7 +102,7 @@ class Writeback:
             elif index in self._reachable:
                 self._get_versions(index).append(page)
         if is_committed:
-            self.sizes = [size]
+            self.sizes, self._usual_size = [size], 0
 
     def _add_flush(self, is_committed: bool) -> None:
         self._allocated.update(self._cached.pages)
@@ -116,7 +126,7 @@ class Writeback:
     def keep_nothing(self) -> None:
         """Give the inode its state without any background writeback."""
         pages = {index: versions[0] for index, versions in self.versions.items()}
-        self._set_content(self.sizes[0], pages | self._flushed)
+        self._set_content(max(self.sizes[0], self._usual_size), pages | self._flushed)
 
     def keep_random_part(self, random: Random) -> None:
         """Give the inode any possible state. Nothing and everything each survive a quarter of the time."""
