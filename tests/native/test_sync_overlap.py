@@ -9,7 +9,7 @@ from forkhunt.cli.main import run_command
 
 @pytest.fixture
 def recover_content(tmp_path, monkeypatch):
-    monkeypatch.setattr("forkhunt.runtimes.native.process._SYNC_LATENCIES_NS", (100_000,))
+    monkeypatch.setattr("forkhunt.runtimes.native.system_calls._SYNC_LATENCIES_NS", (100_000,))
 
     def run_daemon(mode, scenario):
         logs = DescribedRun(tmp_path, mode, scenario, source=PROGRAMS / "sync_overlap.c").logs[0]

@@ -19,9 +19,9 @@ from forkhunt.runtimes.native.gaps import attribute_limit, describe_gap, describ
 from forkhunt.runtimes.native.host import Host
 from forkhunt.runtimes.native.image import ExecutableImage
 from forkhunt.runtimes.native.last_height import LastHeight
+from forkhunt.runtimes.native.machine import Machine
 from forkhunt.runtimes.native.mounting import create_system_files, mount_volume
 from forkhunt.runtimes.native.outbox import Outbox
-from forkhunt.runtimes.native.process import Machine
 from forkhunt.runtimes.native.process_group import ProcessGroup
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.native.startup import Startup

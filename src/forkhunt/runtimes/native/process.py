@@ -1,18 +1,17 @@
 """One supervised process: runs its threads, one at a time, and dispatches their system calls."""
 
 import errno
-import mmap
 import os
 import signal
 import struct
-from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import cache, partial
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from random import Random
-from typing import Final, NamedTuple, NoReturn
+from typing import Final, NoReturn
 
 from forkhunt.files.native.archive import EXECUTABLE_PATH
-from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS, Limits
-from forkhunt.model.revision import CURRENT_REVISION, Revision
+from forkhunt.model.limits import DEFAULT_STEP_SECONDS, STARTUP_MS
+from forkhunt.model.revision import Revision
 from forkhunt.model.scenario import Suspend
 from forkhunt.runtimes.cpu_limit import CPU_LIMIT
 from forkhunt.runtimes.interface import SuspensionWaitError
@@ -21,41 +20,20 @@ from forkhunt.runtimes.native.errors import (
     ClientError,
     CpuTimeError,
     DeniedCallError,
-    MissingInstructionError,
     StepLimitError,
     SystemCallError,
     UnsupportedError,
 )
 from forkhunt.runtimes.native.go_monitor import GoMonitor
 from forkhunt.runtimes.native.hooks import Hooks
-from forkhunt.runtimes.native.image import ExecutableImage
-from forkhunt.runtimes.native.linux.clocks import Clocks
-from forkhunt.runtimes.native.linux.descriptions import DescriptorTable
-from forkhunt.runtimes.native.linux.file_system import FileSystem
 from forkhunt.runtimes.native.linux.files import Device, OpenFile
-from forkhunt.runtimes.native.linux.inotify import Inotify
-from forkhunt.runtimes.native.linux.interval_timer import IntervalTimer
-from forkhunt.runtimes.native.linux.locks import Locks
-from forkhunt.runtimes.native.linux.memory import READ_WRITE, Memory
-from forkhunt.runtimes.native.linux.netlink import NetlinkSockets
-from forkhunt.runtimes.native.linux.paths import Paths
-from forkhunt.runtimes.native.linux.polling import Polling
-from forkhunt.runtimes.native.linux.process_control import ProcessControl
+from forkhunt.runtimes.native.linux.memory import READ_WRITE
 from forkhunt.runtimes.native.linux.program import load_program
-from forkhunt.runtimes.native.linux.signals import Signals
-from forkhunt.runtimes.native.linux.socket_calls import Sockets
-from forkhunt.runtimes.native.linux.sockets import Socket, SocketNetwork
+from forkhunt.runtimes.native.linux.sockets import Socket
 from forkhunt.runtimes.native.linux.streams import PipeEnd, Sink
-from forkhunt.runtimes.native.linux.system import CONSTANT_RESULTS, System
-from forkhunt.runtimes.native.linux.threads import YIELD_NS, Threads
-from forkhunt.runtimes.native.linux.transfers import Transfers
-from forkhunt.runtimes.native.linux.unix_sockets import UnixBindings, UnixSockets
-from forkhunt.runtimes.native.processor import (
-    CPUID_CODE,
-    Trap,
-    emulate_instruction,
-    get_missing_instruction,
-)
+from forkhunt.runtimes.native.linux.threads import YIELD_NS
+from forkhunt.runtimes.native.machine import Machine
+from forkhunt.runtimes.native.processor import Trap, emulate_instruction
 from forkhunt.runtimes.native.refusals import REFUSAL_RESULTS, Refusals
 from forkhunt.runtimes.native.sandbox import BUSY_LOOP_MESSAGE, Sandbox
 from forkhunt.runtimes.native.scheduler import (
@@ -74,11 +52,11 @@ from forkhunt.runtimes.native.stub import (
     RAX,
     REGISTERS_OFFSET,
     RIP,
-    SERVES_TIME_OF_DAY,
     SIGNAL_INFO_OFFSET,
     TIME_SLICE,
 )
-from forkhunt.runtimes.native.volume import Volume
+from forkhunt.runtimes.native.system_calls import SystemCalls
+from forkhunt.runtimes.native.traps import take_trap
 from forkhunt.runtimes.work_clock import charge_work
 
 # Calls in one step, those that the stub answers included.
@@ -115,8 +93,6 @@ _MAX_RELEASE_COUNT: Final = 8
 # In one of this many Go processes, the monitor thread runs as on a real host, so no schedule is lost.
 _AWAKE_MONITOR_PERIOD: Final = 9
 _SYSCALL_SIZE: Final = 2
-# Each instance draws one. With 0, other threads run during a sync only if the time slice ends.
-_SYNC_LATENCIES_NS: Final = (0, 0, 10_000, 100_000)
 # Never preemption points: allocators make them under spin locks whose loops have no call and no `pause`.
 _ALLOCATOR_CALLS: Final = frozenset(
     CALL_NUMBERS[name]
@@ -131,41 +107,10 @@ _SILENT_CALLS: Final = _ALLOCATOR_CALLS | {
     )
 }
 _SIGSYS: Final = int(signal.SIGSYS)
-_TRAPS: Final = {bytes([trap]): trap for trap in Trap}
-
-Handler = Callable[[int, int, int, int, int, int], int | None]
 
 
 # The registers of a call, in the order of struct sigcontext.
 _unpack_call: Final = struct.Struct("<3q40x2q16x2q").unpack_from
-
-
-@cache
-def _list_handlers(component_type: type) -> list[tuple[int, str]]:
-    return [(CALL_NUMBERS[name[4:]], name) for name in dir(component_type) if name.startswith("sys_")]
-
-
-def _return_constant(result: int, *_: int) -> int:
-    return result
-
-
-_CONSTANT_HANDLERS: Final = {
-    CALL_NUMBERS[name]: partial(_return_constant, result) for name, result in CONSTANT_RESULTS.items()
-}
-
-
-class Machine(NamedTuple):
-    """What the processes of one node share. `random` is its source of entropy."""
-
-    image: ExecutableImage
-    network: SocketNetwork
-    volume: Volume
-    random: Random
-    unix_bindings: UnixBindings
-    revision: Revision = CURRENT_REVISION
-    limits: Limits = Limits()
-    failing_calls: Collection[str] = ()
-    cpu_count: int = 1
 
 
 class Process:
@@ -177,46 +122,21 @@ class Process:
 
     def __init__(self, machine: Machine, seed: int) -> None:
         charge_work(_START_WORK)
-        self._image, network, volume, self._random, unix_bindings, revision, self._limits, *_ = machine
+        self._image, self._random, self._limits = machine.image, machine.random, machine.limits
+        revision = machine.revision
         self._sandbox = sandbox = Sandbox(self._image.descriptor, self._limits.get_memory_size())
         self.refusals = Refusals(machine.failing_calls)
         self.is_starting = True
         self._startup_end_ns: int | None = None
         schedule_random = Random(seed)
-        self.scheduler = scheduler = ThreadScheduler(sandbox, schedule_random)
-        self._descriptors = descriptors = DescriptorTable(sandbox, revision)
-        self._transfers = Transfers(sandbox, scheduler, descriptors)
-        self._signals = Signals(sandbox, scheduler)
-        self._memory = Memory(sandbox, descriptors, revision)
-        sync_latency_ns = schedule_random.choice(_SYNC_LATENCIES_NS)
-        file_system = FileSystem(sandbox, scheduler, descriptors, self._transfers, volume, sync_latency_ns)
-        self.paths = paths = Paths(sandbox, descriptors, volume, file_system)
-        sandbox.words[SERVES_TIME_OF_DAY] = revision >= Revision.VDSO_TIME_OF_DAY
-        is_extended = revision >= Revision.NETLINK_AND_INOTIFY
-        sockets_type = NetlinkSockets if is_extended else UnixSockets
-        components: tuple[object, ...] = (
-            self._transfers,
-            self._signals,
-            self._memory,
-            file_system,
-            paths,
-            Locks(sandbox, scheduler, descriptors, self._transfers),
-            Clocks(sandbox, scheduler, descriptors),
-            IntervalTimer(sandbox, scheduler, self._signals),
-            Polling(sandbox, scheduler, descriptors),
-            Sockets(sandbox, descriptors, self._transfers, network)
-            if network.has_weak_model
-            else sockets_type(sandbox, descriptors, self._transfers, network, paths, unix_bindings),
-            System(sandbox, self._random, machine.cpu_count),
-            Threads(sandbox, scheduler),
-            ProcessControl(sandbox, scheduler),
-            *([Inotify(sandbox, descriptors, paths, volume.outbox)] if is_extended else []),
+        self.scheduler = ThreadScheduler(sandbox, schedule_random)
+        calls = SystemCalls(machine, sandbox, self.scheduler, schedule_random)
+        self._handlers, self._descriptors, self._transfers = (
+            calls.handlers,
+            calls.descriptors,
+            calls.transfers,
         )
-        self._handlers = _CONSTANT_HANDLERS | {
-            number: getattr(component, name)
-            for component in components
-            for number, name in _list_handlers(type(component))  # type: ignore[arg-type]
-        }
+        self._signals, self._memory, self.paths = calls.signals, calls.memory, calls.paths
 
         self.call_count, self._next_check_count = 0, _CHECK_INTERVAL
         self._spin_detector = SpinDetector(sandbox, self._image.spin_addresses)
@@ -515,32 +435,12 @@ class Process:
         self._metered_end_count = self.call_count + _METERED_CALL_COUNT
         self._sandbox.reset_cpu_time()
 
-    def _is_at_trapped_cpuid(self) -> bool:
-        address, size = self._sandbox.registers[RIP], len(CPUID_CODE)
-        return (
-            self._sandbox.pages.has_any(address, size, mmap.PROT_EXEC)
-            and self._sandbox.read_code(size) == CPUID_CODE
-        )
-
     def _handle_trap(self, thread: Thread) -> bool:
         """Emulate a replaced instruction or pass on a fault. Return whether the thread is spinning."""
-        registers = self._sandbox.registers
-        signal_number = self._sandbox.frame[SIGNAL_INFO_OFFSET]
-        trap = None
-        if signal_number == signal.SIGTRAP and (trap := _TRAPS.get(self._sandbox.read_code(1))) is not None:
-            registers[RIP] += 1
-        elif signal_number == signal.SIGSEGV and self._is_at_trapped_cpuid():
-            trap = Trap.CPUID
-            registers[RIP] += len(CPUID_CODE)
-        elif signal_number == signal.SIGILL and (name := get_missing_instruction(self._sandbox.read_code())):
-            raise MissingInstructionError(
-                f"{self._image.name} ran the instruction {name}, which this processor lacks; "
-                "build it for x86-64-v2"
-            )
-        if trap is None:
+        if (trap := take_trap(self._sandbox, self._image.name)) is None:
             self._signals.deliver_fault(thread)
             return False
-        emulate_instruction(trap, registers, self.scheduler.get_time())
+        emulate_instruction(trap, self._sandbox.registers, self.scheduler.get_time())
         if trap is Trap.PAUSE:
             self.scheduler.advance_time(YIELD_NS)
         return trap is Trap.PAUSE

@@ -6,7 +6,8 @@ from typing import Final
 from forkhunt.files.native.archive import EXECUTABLE_PATH
 from forkhunt.runtimes.native.errors import ClientError, ExitError
 from forkhunt.runtimes.native.linux.streams import Sink
-from forkhunt.runtimes.native.process import Machine, Process
+from forkhunt.runtimes.native.machine import Machine
+from forkhunt.runtimes.native.process import Process
 from forkhunt.runtimes.native.scheduler import MILLISECOND_NS
 from forkhunt.runtimes.work_clock import charge_work
 
