@@ -28,6 +28,7 @@ In all three the model kept more than Linux did, so it could miss a bug there. T
 | `LARGE_FOLIOS` | If an append starts in a block and ends in a page without one, `tear` can also leave the old size. `lose` still leaves the end of that block, as Linux does if the page is in the cache. |
 | `REPEATED_TRUNCATIONS` | A truncation to zero is the state that a later truncation can restore without a commit. Before, only a sync of the file itself was. |
 
+With both, `unshare --mount python tests/native/ext4_image.py 3000` finds the real state of all 3,000 sequences in the model.
 The power loss reads the revision from the run's genesis, so a recording of 7df98ba keeps its files (`tests/native/repeated-truncation.bundle`).
 
 ## A write during a sync, in the weak model
