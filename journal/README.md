@@ -321,6 +321,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [`round-total-4096` was `clean`: a miss, and no dropped observation](bugs/missed-round-total.md) |
 | 2027-01-10 | ["No majority in 2 s" in tests of restores](bugs/collections-stalled-test-clusters.md) |
 | 2027-01-10 | [A busy loop and the depth of a recursion depended on the host](bugs/limits-of-the-host.md) |
+| 2027-01-10 | [A condition that only a shadow reached held a true fix](bugs/condition-that-only-a-shadow-reached.md) |
 | 2027-01-10 | [A daemon that contradicted itself was blamed on every build](bugs/contradiction-blamed-on-every-build.md) |
 | 2027-01-10 | [A daemon that stopped answering its query got no report](bugs/unanswered-heights.md) |
 | 2027-01-10 | [A fix for round 0 alone passed](bugs/partial-fix-for-round-0.md) |

@@ -90,17 +90,25 @@ class BuildComparison:
         )
 
     def compare_nodes(
-        self, run: RecordedRun, nodes: Sequence[int], trial: int, *, has_rules: bool = True
+        self,
+        run: RecordedRun,
+        nodes: Sequence[int],
+        trial: int,
+        *,
+        has_rules: bool = True,
+        probed_runtimes: Mapping[str, Runtime] | None = None,
     ) -> list[NodeComparison]:
         """Repeat the old `run` with every build as a shadow of `nodes`.
 
         In `trial` 0, a shadow has the random numbers and clocks of its node. In the others, both differ.
+        `probed_runtimes` replace those of new builds, by name.
         """
         simulator, scenario = apply_recorded_inputs(self.old_simulator, run)
         scenario = scenario if has_rules else structs.replace(scenario, rules=())
         new_runtimes = _load_with_clock(self.simulator, self.old_simulator)
         # A successor can have its predecessor's name, so each shadow runs under its digest.
         runtimes = {digest: new_runtimes[name] for name, digest in self.simulator.digests.items()}
+        runtimes |= {self.simulator.digests[name]: item for name, item in (probed_runtimes or {}).items()}
         runtimes |= {digest: simulator.runtimes[name] for name, digest in simulator.digests.items()}
 
         def read_shadows(runtimes: dict[str, Runtime], nodes: Sequence[int]) -> list[dict[str, BuildOutputs]]:

@@ -41,6 +41,8 @@ class EvidenceSearch:
         arguments = self._runner.comparison, self._form, self._roles
         triggers = TriggerChecker(*arguments)
         evidence = None if self._roles.upgrades else self._shadows.find_evidence()
+        if evidence:
+            triggers.run_corrected_shadows(self._shadows)
         outcome = evidence or self._count_hits(recorded, has_known_triggers=triggers.is_complete)
         if not isinstance(outcome, FixEvidence):
             return outcome

@@ -17,6 +17,7 @@ from forkhunt.model.protocol import Protocol
 from forkhunt.model.violation import NO_HEIGHT, Violation
 from forkhunt.observers.node_outputs import BuildOutputs, Output
 from forkhunt.observers.symptoms import compare_values
+from forkhunt.runtimes.interface import Runtime
 from forkhunt.simulator.history import decode_finalization
 from forkhunt.simulator.result import ClientFailure
 from forkhunt.simulator.run import NEVER, get_faulty_nodes
@@ -162,6 +163,10 @@ class ShadowChecker:
         ):
             return FixEvidence("shadows", trial_count, trial_count, *self._first.correction)
         return None
+
+    def run_probed_shadows(self, runtimes: Mapping[str, Runtime]) -> None:
+        """Repeat the first trial, with `runtimes` for some new builds."""
+        self._comparison.compare_nodes(self._form.run, self._nodes, 0, probed_runtimes=runtimes)
 
     def _run_trial(self, trial: int) -> _Outcome:
         if not (self._nodes and self._comparison.simulator.protocol.has_comparable_outputs):

@@ -22,6 +22,7 @@ from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.exercise import list_missed_inputs, observe_run
 from forkhunt.triage.verification.forms import Form
+from forkhunt.triage.verification.shadow_checks import ShadowChecker
 
 # The analysis of a finding has compiled this variant of a build already.
 _PROBES: Final = Probes.COMPARISONS | Probes.STORES | Probes.CALLS
@@ -78,11 +79,24 @@ class TriggerChecker:
         return any(self._untested.values() if is_early else self._list_triggers())
 
     def run_scenario(self, simulator: Simulator, scenario: Scenario) -> bool:
-        count = sum(map(len, self._untested.values()))
         # Among old builds, a successor has the name of its predecessor.
         probed = {self._simulator.digests[name]: runtime for name, runtime in self._new.items()}
         runtimes = {name: probed[digest] for name, digest in simulator.digests.items() if digest in probed}
         simulator.copy_with_runtimes(runtimes).run(scenario)
+        return self._remove_tested_outcomes()
+
+    def run_corrected_shadows(self, shadows: ShadowChecker) -> None:
+        """Count the outcomes that the successors take on the inputs of the old run, which they have passed.
+
+        The bug of another old build can have caused those inputs, and then no new cluster has them.
+        """
+        if any(self._untested.values()):
+            shadows.run_probed_shadows(self._new)
+            self._remove_tested_outcomes()
+
+    def _remove_tested_outcomes(self) -> bool:
+        """Return whether the successors have taken an outcome that was untested."""
+        count = sum(map(len, self._untested.values()))
         for name, runtime in self._new.items():
             for outcome in _collect_outcomes(runtime):
                 self._untested[name].pop(outcome, None)
