@@ -267,24 +267,21 @@ def test_fix_of_a_constant_bug_counts_only_with_the_events_of_the_old_run(load_d
 
 
 @pytest.mark.parametrize(
-    "shift",
-    [
-        "HIDDEN_ID_SHIFT=7",
-        pytest.param(
-            "RARE_ID=-7",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has a true fix's outputs"),
-        ),
-    ],
+    ("shift", "code"),
+    [("HIDDEN_ID_SHIFT=7", "ambiguous_hits"), ("RARE_ID=-7", "untested_guard")],
     ids=["stored", "in_memory"],
 )
-def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(load_daemons, shift):
+def test_fix_of_a_constant_bug_is_no_fix_of_a_rare_one_with_hidden_state(
+    load_daemons, monkeypatch, shift, code
+):
+    monkeypatch.setattr(tuning, "MAX_TRIGGER_SEARCH_WORK", tuning.MIN_VARIANT_WORK)
     bug = "PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
     old, new = (
         load_daemons("chain_bugs", "PLAIN_VALUES", f"{bug} {item}")
         for item in ("RELEASE=2 CONSTANT_BUG", f"RELEASE=3 {shift}")
     )
     scenario = structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
-    assert not verify_first_hit(old, new, [scenario]).is_fixed
+    assert verify_first_hit(old, new, [scenario]).codes == [code]
 
 
 def load_frequent_bug(load_daemons, bug, macros):

@@ -11,6 +11,7 @@ from test_moved_bugs import create_transfer_scenario
 from forkhunt.builder.recipes import CLIENTS_DIRECTORY
 from forkhunt.cli.main import run_command
 from forkhunt.files.bundle import Bundle, write_bundle
+from forkhunt.triage import tuning
 
 SOURCES = "c/core/transaction.c", "c/core/transaction.h"
 OLD_AMOUNT, NEW_AMOUNT = 9173, 123_457
@@ -113,6 +114,12 @@ def test_fix_in_a_renamed_function_is_fixed(replay_release):
 )
 def test_other_amount_without_a_probed_comparison_is_no_fix(replay_release, add_bug, runtime):
     assert replay_release(add_bug(OLD_AMOUNT), add_bug(NEW_AMOUNT), runtime) == (125, ["untested_constant"])
+
+
+@pytest.mark.parametrize("runtime", ["wasm", "native"])
+def test_bug_behind_a_new_condition_is_no_fix(replay_release, monkeypatch, runtime):
+    monkeypatch.setattr(tuning, "MAX_TRIGGER_SEARCH_WORK", tuning.MIN_VARIANT_WORK)
+    assert replay_release(add_credit("1"), add_comparison(NEW_AMOUNT), runtime) == (125, ["untested_guard"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no constant of the old build is paired")

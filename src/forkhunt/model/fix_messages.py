@@ -45,6 +45,10 @@ _REASONS: Final[dict[FixReasonCode, str]] = {
         "{clients} shows the bug again with the old value of a constant, and no run shows that its new "
         "value is the correct one"
     ),
+    "untested_guard": (
+        "{clients} repeats the old failure if a new condition has its other result, and no run of the new "
+        "builds gave it that result"
+    ),
     "work_limit": "the runs of these builds are too expensive for the budget of the test",
     "step_error": "with seed = {seed}, a variant ends with an error that blames no client",
     "unverified_successor": "without the builds that keep the bug, {clients} is inconclusive ({codes})",

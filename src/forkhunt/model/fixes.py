@@ -13,6 +13,7 @@ FixReasonCode = Literal[
     "missed_rules", "missed_transactions", "missed_votes", "missed_values", "log_failure", "weak_evidence",
     "timeout", "repeated_output", "same_symptom", "missed_request", "unverified_successor",
     "ambiguous_hits", "untested_trigger", "step_error", "missing_change", "untested_constant", "work_limit",
+    "untested_guard",
 ]  # fmt: skip
 EvidenceKind = Literal["shadows", "timing_independent", "masked_hits", "same_events", "accepted"]
 # These fields of a reason quote the code or the output of a build.

@@ -1,6 +1,6 @@
 """Finds the constants that a release has changed, and makes a build with other values for them."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import lru_cache
 from importlib import import_module
 from types import ModuleType
@@ -26,7 +26,12 @@ def list_changed_constants(old_build: Build, build: Build) -> list[ChangedConsta
 
 def replace_constants(build: Build, changes: Mapping[ChangedConstant, int]) -> Build:
     """Return a cached copy of `build`, in which the constants of `changes` have other values."""
-    content, settings = split_build(build)
     values = {constant: value for change, value in changes.items() for constant in change.constants}
-    content = _import_runtime(build).replace_constants(content, values) + encode_trailer(settings)
-    return cache_derived_build(content, build.runtime, build.path.name)
+    return edit_build(build, lambda content: _import_runtime(build).replace_constants(content, values))
+
+
+def edit_build(build: Build, edit_content: Callable[[bytes], bytes]) -> Build:
+    """Return a cached copy of `build`, with its settings and an edited content."""
+    content, settings = split_build(build)
+    edited = edit_content(content) + encode_trailer(settings)
+    return cache_derived_build(edited, build.runtime, build.path.name)

@@ -5,10 +5,17 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Final, NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
+from forkhunt.runtimes.window_hashes import hash_windows
+
 # How many instructions on each side of a constant must be equal, in successive passes.
 _CONTEXT_SIZES: Final = (8, 2)
 # More changed values between equal instructions are addresses or indexes that an edit has shifted.
 _MAX_VALUE_COUNT: Final = 4
+# A short context shows that an instruction is new, and a long one which of several equal ones it is.
+_SHORT_CONTEXT_SIZE, _LONG_CONTEXT_SIZE = 3, 16
 
 
 class Constant(NamedTuple):
@@ -57,6 +64,23 @@ def _group_constants(code: Code, constants: Sequence[Constant], size: int) -> di
     for constant in constants:
         groups[code.get_context(constant, size)].append(constant)
     return groups
+
+
+def _hash_contexts(code: Code, size: int) -> NDArray[np.uint64]:
+    return hash_windows(np.pad(code.opcodes, size), 2 * size + 1)
+
+
+def list_unmatched_indexes(old: Code, new: Code) -> set[int]:
+    """Return the indexes of the instructions of `new` that `old` does not have in the same context."""
+    is_moved = ~np.isin(*(_hash_contexts(code, _LONG_CONTEXT_SIZE) for code in (new, old)))
+    indexes = np.flatnonzero(is_moved)
+    old_hashes, new_hashes = (_hash_contexts(code, _SHORT_CONTEXT_SIZE) for code in (old, new))
+    keys = new_hashes[indexes]
+    old_counts, new_counts = (
+        np.searchsorted(hashes, keys, "right") - np.searchsorted(hashes, keys)
+        for hashes in map(np.sort, (old_hashes, new_hashes))
+    )
+    return set(indexes[new_counts > old_counts].tolist())
 
 
 def pair_constants(old: Code, new: Code) -> list[ChangedConstant]:

@@ -45,6 +45,9 @@ class Outcome(NamedTuple):
     condition: Condition
     is_true: bool
 
+    def negate(self) -> "Outcome":
+        return Outcome(self.condition, not self.is_true)
+
 
 @lru_cache(maxsize=16)
 def _list_conditions(build: Build) -> list[Condition]:
@@ -106,8 +109,8 @@ def _align_conditions(
             yield from _align_conditions(old[old_start:old_end], new[new_start:new_end], keys[1:])
 
 
-def map_outcomes(build: Build, outcomes: Iterable[Outcome], successor: Build) -> dict[Outcome, Outcome]:
-    """Return the counterpart of each of `outcomes` of `build` that `successor` has, with any constants."""
+@lru_cache(maxsize=16)
+def _map_conditions(build: Build, successor: Build) -> dict[Condition, Condition]:
     keys = attrgetter("operator", "constants"), lambda item: (item.operator, len(item.constants))
     conditions: dict[Condition, Condition] = {}
     # A condition that has left its function can be elsewhere in its file, as after a renaming.
@@ -115,6 +118,19 @@ def map_outcomes(build: Build, outcomes: Iterable[Outcome], successor: Build) ->
         new_groups = _group_conditions(successor, get_scope, set(conditions.values()))
         for scope, group in _group_conditions(build, get_scope, conditions).items():
             conditions.update(_align_conditions(group, new_groups.get(scope, ()), keys))
+    return conditions
+
+
+def list_new_outcomes(build: Build, successor: Build) -> list[Outcome]:
+    """Return both outcomes of each of the client's conditions in `successor` that `build` does not have."""
+    kept = set(_map_conditions(build, successor).values())
+    groups = _group_conditions(successor, _get_file_name, kept).values()
+    return [Outcome(item, is_true) for group in groups for item in group for is_true in (False, True)]
+
+
+def map_outcomes(build: Build, outcomes: Iterable[Outcome], successor: Build) -> dict[Outcome, Outcome]:
+    """Return the counterpart of each of `outcomes` of `build` that `successor` has, with any constants."""
+    conditions = _map_conditions(build, successor)
     return {
         item: Outcome(conditions[item.condition], item.is_true)
         for item in outcomes

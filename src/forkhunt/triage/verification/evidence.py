@@ -11,7 +11,7 @@ from forkhunt.model.fixes import FixEvidence, FixReason
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.verification.constants import ConstantChecker
+from forkhunt.triage.verification.mutants import ConstantChecker
 from forkhunt.triage.verification.series import TrialSeries
 from forkhunt.triage.verification.shadow_checks import ShadowChecker
 from forkhunt.triage.verification.trials import CodeCheck, Trial, TrialResult, TrialRunner
@@ -46,7 +46,13 @@ class EvidenceSearch:
         outcome = evidence or self._count_hits(recorded, has_known_triggers=triggers.is_complete)
         if not isinstance(outcome, FixEvidence):
             return outcome
-        return self._check_code(triggers) or self._check_code(ConstantChecker(*arguments)) or outcome
+        reasons = self._check_code(triggers) or self._check_code(ConstantChecker(*arguments))
+        if not reasons and any(item.runtime == "native" for item in self._form.simulator.builds.values()):
+            # WebAssembly campaigns must not pay for the libraries of the native runtime.
+            from forkhunt.triage.verification.native_guards import NativeGuardChecker
+
+            reasons = self._check_code(NativeGuardChecker(*arguments))
+        return reasons or outcome
 
     def _run_trials(self, trials: Iterable[Trial]) -> Iterator[TrialResult]:
         return self._series.run_trials(trials, tuning.EVIDENCE_SHARE)

@@ -7,6 +7,7 @@ from typing import Final
 
 from msgspec import structs
 
+from forkhunt.model.behavior import Deviation
 from forkhunt.model.evidence import Mask
 from forkhunt.model.failures import LOGGED_FAILURE
 from forkhunt.model.finding import Report, Reproduction
@@ -14,7 +15,7 @@ from forkhunt.model.fixes import RecordedRun, get_recorded_run
 from forkhunt.model.scenario import Scenario
 from forkhunt.model.violation import Violation
 from forkhunt.observers.symptoms import find_symptom, is_fork, list_symptoms
-from forkhunt.simulator.oracle import Divergence
+from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
@@ -39,6 +40,17 @@ from forkhunt.triage.verification.exercise import OldHit
 
 # These name builds because they differ from others.
 COMPARATIVE_KINDS: Final = ("deviation", "value_difference")
+
+
+def _identify_failure(hit: OldHit) -> object:
+    match hit.evidence:
+        case Divergence(height=height, sides=sides):
+            return height, [side.value for side in sides]
+        case ClientFailure(node=node, time_ms=time_ms) as failure:
+            return node, time_ms, identify_failure(failure)
+        case Violation() | Finalization() | Deviation():
+            return hit.evidence
+    return hit.result.trace_digest
 
 
 class Form(ABC):
@@ -84,6 +96,13 @@ class Form(ABC):
     @abstractmethod
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
         """Test whether a mask that removes the recorded hit leaves `hit`, a result of `find_hit`."""
+
+    def is_recorded_failure(self, hit: OldHit) -> bool:
+        """Test whether `hit` has the wrong values or the faulty step of the recorded run.
+
+        Nearly any damage to a build gives the same symptom, such as a stall or a divergence.
+        """
+        return self.hit is not None and _identify_failure(hit) == _identify_failure(self.hit)
 
     def has_problem(
         self, simulator: Simulator, scenario: Scenario, result: RunResult, roles: Collection[str]

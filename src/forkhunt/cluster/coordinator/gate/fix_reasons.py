@@ -47,6 +47,7 @@ _SUMMARIES: Final = {
     "ambiguous_hits": "the hits can be those of another bug",
     "untested_trigger": "no run takes a comparison that the bug needed",
     "untested_constant": "no run tests the new value of a constant that the bug needed",
+    "untested_guard": "no run takes a new condition behind which the bug remains",
     "work_limit": "the runs are too expensive for the test",
     "step_error": "a variant ended with an error",
     "unverified_successor": "the fix in one build lacks evidence",
