@@ -16,6 +16,8 @@ from forkhunt.model.scenario import Crash, Match, Scenario, Skew
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.runtimes.native.errors import UnsupportedError
 from forkhunt.runtimes.work_clock import WorkBudget
+from forkhunt.triage import tuning
+from forkhunt.triage.verification.exercise import OldHit, list_missed_inputs, observe_run
 
 pytestmark = pytest.mark.slow
 
@@ -378,3 +380,20 @@ def test_branch_that_hides_a_closed_bug_does_not_inherit_the_closure(load_daemon
     assert result.status == "inconclusive" and result.get_clients("missing_change") == ("new",)
     assert not set(result.fix.keys) <= set(accepted.fix.keys)
     assert accepted.verify_later_release(later).evidence == ["accepted"]
+
+
+def test_node_that_skips_the_last_height_of_the_scenario_has_not_missed_a_later_value(load_daemons):
+    """A lagging node can install a snapshot, and report its first value beyond `heights`."""
+    bug = "RELEASE=2 PLAIN_VALUES FAULT=WRONG_VALUE RARE_BUG"
+    simulator = load_daemons("chain_bugs", "PLAIN_VALUES", bug).simulator
+    run = observe_run(
+        simulator, structs.replace(PLAIN, heights=5, clients=("new", "old", "old"), stakes=(1,) * 3)
+    )
+    hit = OldHit(structs.replace(run.scenario, heights=3), run.result, run.result.divergences[0])
+
+    def list_codes(*skipped_heights):
+        values = {key: item for key, item in run.values.items() if key[0] or key[1] not in skipped_heights}
+        reasons = list_missed_inputs(simulator.protocol, hit, run._replace(values=values), (), ())
+        return [reason.code for reason in reasons]
+
+    assert (list_codes(3), list_codes(3, 4)) == ([], ["missed_values"])

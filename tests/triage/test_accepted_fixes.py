@@ -15,11 +15,14 @@ from forkhunt.files.build_settings import apply_settings
 from forkhunt.fuzzer.regressions import RegressionStage
 from forkhunt.fuzzer.run_counter import RunCounter
 from forkhunt.fuzzer.unit import SearchUnit
+from forkhunt.model.evidence import CauseLocation
 from forkhunt.model.fixes import FixTarget
 from forkhunt.model.scenario_codec import encode_scenario
 from forkhunt.model.scenario_factory import create_scenario
 from forkhunt.model.settings import BuildSettings
 from forkhunt.model.work import ExploreRequest, SearchOptions
+from forkhunt.protocols.bft.interface import ProposerChoice
+from forkhunt.protocols.nerova.inputs.genesis import NerovaGenesis
 from forkhunt.runtimes.work_clock import read_work
 from forkhunt.triage.verification import forms
 from forkhunt.triage.verification.lineage import Lineage
@@ -154,3 +157,33 @@ def test_release_may_revert_an_edit_beside_the_located_fix(load_builds):
     assert closed.verify_later_release(load_builds("longer-pause")).evidence == ["accepted"]
     branch = closed.verify_later_release(load_builds("parent-id-reward", "later-timestamp", "longer-pause"))
     assert not branch.is_fixed and not set(branch.fix.keys) <= set(closed.fix.keys)
+
+
+@pytest.mark.parametrize(("proposer", "is_inherited"), [(0, True), (1, False)], ids=["idle", "executed"])
+def test_release_may_revert_an_edit_that_the_run_of_the_bug_does_not_execute(
+    load_builds, proposer, is_inherited
+):
+    """The finding has no location, and the edit is in the function with which a node proposes."""
+    genesis = NerovaGenesis(proposers=tuple(ProposerChoice(height, 0, (proposer,)) for height in (1, 2, 3)))
+    scenario = structs.replace(
+        create_transfer_scenario(9173),
+        heights=2,
+        clients=("go", "c", "rust"),
+        stakes=(1,) * 3,
+        genesis=genesis,
+    )
+    closed = verify_scenario(load_builds("rare-credit"), load_builds("later-timestamp"), scenario)
+    assert closed.is_fixed
+    assert (closed.verify_later_release(load_builds()).evidence == ["accepted"]) == is_inherited
+    branch = closed.verify_later_release(load_builds("rare-credit", "later-timestamp"))
+    assert not branch.is_fixed and not set(branch.fix.keys) & set(closed.fix.keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the located function is stored")
+def test_branch_with_only_an_edit_of_the_located_function_inherits_nothing(load_builds):
+    old = load_builds("parent-id-reward")
+    location = CauseLocation("c", "choose_timestamp", None, None, "high")
+    cause = structs.replace(C_CAUSE, locations=(location,))
+    closed = verify_scenario(old, load_builds("later-timestamp"), cause=cause)
+    branch = closed.verify_later_release(load_builds("parent-id-reward", "later-timestamp"))
+    assert not set(branch.fix.keys) & set(closed.fix.keys)

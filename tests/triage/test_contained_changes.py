@@ -1,18 +1,24 @@
 """Only builds that contain the change on which a fix was accepted inherit it."""
 
+import difflib
 import io
 import subprocess
 import zipfile
 from itertools import count
+from pathlib import Path
 
 import pytest
 
-from forkhunt.files.loading import load_build
+from forkhunt.builder.recipes import CLIENTS_DIRECTORY
+from forkhunt.files.loading import load_build, load_campaign
 from forkhunt.runtimes.code_features import compare_code
+from forkhunt.runtimes.function_differences import FunctionCode, compare_functions
 from forkhunt.triage.verification.changes import contains_change, sample_functions
 
+GATE_INPUTS = Path(__file__).parents[1] / "gate" / "inputs"
 SOURCE = """
 #include <stdio.h>
+#define PRINT(n) printf("%d %d\\n", getchar() * (1000 + n), getchar() ^ (2000 + n));
 static const int limits[] = {LIMIT, 5, 9};
 #ifdef NEW_FUNCTION
 __attribute__((noinline)) void greet(int n) { while (n--) printf("hello %d, in a new string\\n", n); }
@@ -25,6 +31,9 @@ __attribute__((noinline)) int apply(int amount, int height) {
     if (amount > 77 && height % 3) return -1;
 #endif
     printf("amount %d\\n", amount * 3);
+#ifdef LONG_FUNCTION
+    PRINT(1) PRINT(2) PRINT(3) PRINT(4) PRINT(SCALE) PRINT(SCALE + 1) PRINT(SCALE + 2) PRINT(SCALE + 3)
+#endif
     return amount * height + limits[height % 3];
 }
 __attribute__((noinline)) int pause_ms(int height) { return height > 5 ? PAUSE : height + 41; }
@@ -45,13 +54,9 @@ HISTORIES = {
     "branch that edits the faulty function": ("FIX", "EDIT_BESIDE_BUG", False),
     "branch from the commit before the fix": ("FIX PAUSE=20 NEW_FUNCTION", "PAUSE=20 NEW_FUNCTION", False),
     "branch without a fix in data": ("LIMIT=2", "NEW_FUNCTION", False),
+    "branch with all but a fix in data": ("LIMIT=2 NEW_FUNCTION", "NEW_FUNCTION", False),
+    "fix in data and shifted addresses": ("LIMIT=2", "LIMIT=2 NEW_FUNCTION", True),
 }
-HIDDEN_IN_DATA = pytest.param(
-    "LIMIT=2 NEW_FUNCTION",
-    "NEW_FUNCTION",
-    False,
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only code is compared"),
-)
 
 
 @pytest.fixture
@@ -60,7 +65,9 @@ def create_build(tmp_path):
 
     def write_build(macros, flags=(), files=None):
         path = tmp_path / f"build-{next(numbers)}"
-        values = {"LIMIT": "1", "PAUSE": "10"} | dict(item.partition("=")[::2] for item in macros.split())
+        values = {"LIMIT": "1", "PAUSE": "10", "SCALE": "50"} | dict(
+            item.partition("=")[::2] for item in macros.split()
+        )
         options = [f"-D{name}={value}" for name, value in values.items()]
         command = ["gcc", "-O2", "-w", *flags, *options, "-x", "c", "-", "-o", path]
         subprocess.run(command, input=SOURCE.encode(), check=True)
@@ -84,11 +91,7 @@ def is_contained(old, accepted, later):
 
 
 @pytest.mark.parametrize("flag", ["-pie", "-no-pie"])
-@pytest.mark.parametrize(
-    ("accepted", "later", "expected"),
-    [*HISTORIES.values(), HIDDEN_IN_DATA],
-    ids=[*HISTORIES, "data and code"],
-)
+@pytest.mark.parametrize(("accepted", "later", "expected"), HISTORIES.values(), ids=HISTORIES)
 def test_native_build_contains_a_change(create_build, flag, accepted, later, expected):
     assert is_contained(*(create_build(macros, [flag]) for macros in ("", accepted, later))) == expected
 
@@ -96,6 +99,55 @@ def test_native_build_contains_a_change(create_build, flag, accepted, later, exp
 @pytest.mark.parametrize(("later", "expected"), [("FIX NEW_FUNCTION", True), ("NEW_FUNCTION", False)])
 def test_stripped_build_contains_a_change(create_build, later, expected):
     assert is_contained(*(create_build(macros, ["-s"]) for macros in ("", "FIX", later))) == expected
+
+
+@pytest.mark.parametrize("flags", [[], ["-s"], ["-s", "-Wl,--export-dynamic-symbol=pause_ms"]], ids=str)
+@pytest.mark.parametrize(
+    ("later", "expected"), [("FIX PAUSE=20", True), ("", False)], ids=["child", "branch"]
+)
+def test_small_fix_shows_beside_a_larger_edit(create_build, flags, later, expected):
+    edit = "LONG_FUNCTION SCALE=70 NEW_FUNCTION"
+    builds = (create_build(macros, flags) for macros in ("LONG_FUNCTION", f"{edit} FIX", f"{edit} {later}"))
+    assert is_contained(*builds) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data without a symbol is not compared")
+def test_stripped_branch_lacks_a_fix_in_data(create_build):
+    histories = "", "LIMIT=2 NEW_FUNCTION", "NEW_FUNCTION"
+    assert not is_contained(*(create_build(macros, ["-s"]) for macros in histories))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result stores only the smallest changes")
+def test_branch_lacks_a_fix_beside_1024_smaller_changes():
+    def list_functions(edit, fix):
+        edits = (FunctionCode(f"edit_{index}", [1, edit]) for index in range(1024))
+        return [*edits, FunctionCode("fix", range(fix, fix + 40))]
+
+    old = list_functions(2, 100)
+    accepted, branch = (compare_functions(old, list_functions(3, fix)) for fix in (200, 100))
+    assert not contains_change(branch, sample_functions(accepted))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("client", "path", "line"),
+    [
+        ("c", "c/core/chain.c", "enum { MAX_BLOCK_INTERVAL_MS = 3600000 };"),
+        ("go", "go/core/ledger.go", "const maxTimestampIncrease = 3_600_000"),
+    ],
+    ids=["c", "go"],
+)
+def test_webassembly_build_contains_the_fix_of_a_large_constant(build_clients, tmp_path, client, path, line):
+    lines = (CLIENTS_DIRECTORY / path).read_text().splitlines(keepends=True)
+    fixed = [item.replace(line, line.replace("3", "4")) for item in lines]
+    fix, edit = tmp_path / "fix.patch", GATE_INPUTS / "later-timestamp.patch"
+    fix.write_text("".join(difflib.unified_diff(lines, fixed, f"a/clients/{path}", f"b/clients/{path}")))
+    bugs = {"c": "finalize-on-prevote-quorum", "go": "closed-account-revived"}
+    old, accepted, branch, child = (
+        load_campaign(build_clients(names, patches=patches) / "campaign.toml")[1][client]
+        for names, patches in (([], []), ([], [fix, edit]), ([], [edit]), ([bugs[client]], [fix, edit]))
+    )
+    assert is_contained(old, accepted, child) and not is_contained(old, accepted, branch)
 
 
 @pytest.mark.parametrize("is_nested", [False, True], ids=["script", "jar"])

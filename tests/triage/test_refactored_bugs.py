@@ -60,10 +60,10 @@ def replay_release(build_clients, load_engine, tmp_path, capsys):
         (path := tmp_path / "release.patch").write_text(patch)
         return load_engine(build_clients(patches=[path] if patch else [], runtime=runtime))
 
-    def run_replay(old_replacements, new_replacements, runtime="wasm", *, is_kept=True):
+    def run_replay(old_replacements, new_replacements, runtime="wasm", *, is_moved=True):
         old, new = (build_release(item, runtime) for item in (old_replacements, new_replacements))
-        if bool(new.simulator.run(create_transfer_scenario(NEW_AMOUNT)).divergences) != is_kept:
-            pytest.fail(f"expected that only a kept bug diverges for the amount {NEW_AMOUNT}")
+        if bool(new.simulator.run(create_transfer_scenario(NEW_AMOUNT)).divergences) != is_moved:
+            pytest.fail(f"expected that only a moved bug diverges for the amount {NEW_AMOUNT}")
         form = find_candidates(old, create_transfer_scenario(OLD_AMOUNT))[0]
         bundle = Bundle(
             protocol="nerova",
@@ -104,7 +104,7 @@ def test_trigger_in_another_file_is_no_fix(replay_release):
 
 
 def test_fix_in_a_renamed_function_is_fixed(replay_release):
-    assert replay_release(add_comparison(OLD_AMOUNT), RENAME, is_kept=False) == (0, [])
+    assert replay_release(add_comparison(OLD_AMOUNT), RENAME, is_moved=False) == (0, [])
 
 
 @pytest.mark.parametrize(
@@ -120,6 +120,15 @@ def test_other_amount_without_a_probed_comparison_is_no_fix(replay_release, add_
 def test_bug_behind_a_new_condition_is_no_fix(replay_release, monkeypatch, runtime):
     monkeypatch.setattr(tuning, "MAX_TRIGGER_SEARCH_WORK", tuning.MIN_VARIANT_WORK)
     assert replay_release(add_credit("1"), add_comparison(NEW_AMOUNT), runtime) == (125, ["untested_guard"])
+
+
+@pytest.mark.parametrize("runtime", ["wasm", "native"])
+def test_partial_fix_that_adds_a_condition_is_no_fix(replay_release, monkeypatch, runtime):
+    """The replay still gives the old comparison its faulty result. No run has so many nodes."""
+    monkeypatch.setattr(tuning, "MAX_TRIGGER_SEARCH_WORK", tuning.MIN_VARIANT_WORK)
+    new = add_credit(f"{format_difference(OLD_AMOUNT)} == 0 && context->ledger->genesis->node_count > 48")
+    result = replay_release(add_comparison(OLD_AMOUNT), new, runtime, is_moved=False)
+    assert result == (125, ["untested_guard"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no constant of the old build is paired")

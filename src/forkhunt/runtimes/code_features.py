@@ -1,7 +1,6 @@
 """Compares the code of two builds, function by function, whatever its addresses and registers.
 
-A *feature* is the hash of a few consecutive instructions. A file without machine code counts as one
-function, whose instructions are its words.
+A data object counts as a function, whose instructions are its words. So does a file without machine code.
 """
 
 import hashlib
@@ -9,13 +8,11 @@ import io
 import re
 import zipfile
 import zlib
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from inspect import getfile
+from itertools import groupby
 from pathlib import Path
-from typing import Final, NamedTuple
-
-import numpy as np
+from typing import Final
 
 from forkhunt.files.build_settings import split_build
 from forkhunt.files.cache import get_cache_directory
@@ -26,28 +23,17 @@ from forkhunt.model.identity import hash_keys
 from forkhunt.runtimes.analysis_cache import load_value
 from forkhunt.runtimes.debug_info.source_map import read_or_ignore
 from forkhunt.runtimes.debug_info.symbols import is_library_function
+from forkhunt.runtimes.function_differences import FunctionCode, FunctionDifference, compare_functions
+from forkhunt.runtimes.native.data_objects import read_data_objects
 from forkhunt.runtimes.native.functions import FunctionTable
 from forkhunt.runtimes.source_digest import compute_source_digest
 from forkhunt.runtimes.wasm.code_changes import describe_functions
 
-_FEATURE_LENGTH: Final = 4
-_HASH_MULTIPLIER: Final = np.uint64(0x2545F4914F6CDD1D)
 _WORD: Final = re.compile(rb"\w+|[^\w\s]")
 _VERSION: Final = re.compile(r"\d+(\.\d+)+")
 # A path such as go.etcd.io/etcd starts like a package of the standard library.
 _GO_MODULE: Final = re.compile(r"[\w-]+(\.[\w-]+)+/")
 _MAX_NESTED_SIZE: Final = 1 << 30
-
-# The name of a function, and a number for each of its instructions.
-Code = tuple[str, list[int]]
-
-
-class FunctionDifference(NamedTuple):
-    """The sorted features that only the old function has, and those that only the new one has."""
-
-    removed: tuple[int, ...]
-    added: tuple[int, ...]
-    is_in_both: bool
 
 
 def compare_code(old: Build, new: Build) -> dict[str, FunctionDifference]:
@@ -63,17 +49,15 @@ def compare_code(old: Build, new: Build) -> dict[str, FunctionDifference]:
         ]
         shared = set(files[0].values()).intersection(files[1].values())
         old_code, new_code = (
-            _group_functions(build, {path: data for path, data in item.items() if data not in shared})
+            _describe_build(build, {path: data for path, data in item.items() if data not in shared})
             for build, item in zip((old, new), files, strict=True)
         )
-        differences = {
-            name: _compare_function(old_code.get(name, []), new_code.get(name, []))
-            for name in sorted(old_code.keys() | new_code.keys())
-            if old_code.get(name) != new_code.get(name)
-        }
-        # If only data differs, no other file can be shown to share the difference.
-        old_hash, new_hash = map(zlib.crc32, contents)
-        return differences or {"": FunctionDifference((old_hash,), (new_hash,), True)}
+        differences = compare_functions(old_code, new_code)
+        if not any(item.is_change for item in differences.values()):
+            # If only unnamed data differs, no other file can be shown to share the difference.
+            old_hash, new_hash = map(zlib.crc32, contents)
+            differences[""] = FunctionDifference((old_hash,), (new_hash,), True)
+        return differences
 
     sources = (Path(__file__), Path(getfile(describe_functions)), Path(getfile(FunctionTable)))
     digests = (hashlib.sha256(content).hexdigest() for content in contents)
@@ -82,35 +66,13 @@ def compare_code(old: Build, new: Build) -> dict[str, FunctionDifference]:
     return load_value(path, dict[str, FunctionDifference], compare_contents)
 
 
-def _compare_function(old_bodies: list[bytes], new_bodies: list[bytes]) -> FunctionDifference:
-    old, new = map(_compute_features, (old_bodies, new_bodies))
-    if old == new:
-        # Only the order or the number of repetitions differs.
-        old, new = ({zlib.crc32(b"".join(bodies))} for bodies in (old_bodies, new_bodies))
-    return FunctionDifference(tuple(sorted(old - new)), tuple(sorted(new - old)), bool(old and new))
+def _describe_build(build: Build, files: Mapping[str, bytes]) -> Iterable[FunctionCode]:
+    if build.runtime == "wasm":
+        return describe_functions(build)
+    return (code for path, content in files.items() for code in _describe_file(path, content))
 
 
-def _compute_features(bodies: Iterable[bytes]) -> set[int]:
-    features: set[int] = set()
-    for body in bodies:
-        tokens = np.pad(np.frombuffer(body, np.uint32).astype(np.uint64), _FEATURE_LENGTH - 1)
-        hashes = np.zeros(len(tokens) - _FEATURE_LENGTH + 1, np.uint64)
-        for offset in range(_FEATURE_LENGTH):
-            hashes = (hashes ^ tokens[offset : offset + len(hashes)]) * _HASH_MULTIPLIER
-        features.update((hashes >> np.uint64(32)).tolist())
-    return features
-
-
-def _group_functions(build: Build, files: Mapping[str, bytes]) -> dict[str, list[bytes]]:
-    """Return the packed instructions by name. Inlined, static and generic functions can share a name."""
-    bodies = defaultdict(list)
-    native_code = (code for path, content in files.items() for code in _describe_file(path, content))
-    for name, tokens in describe_functions(build) if build.runtime == "wasm" else native_code:
-        bodies[name].append(np.array(tokens, np.uint32).tobytes())
-    return {name: sorted(items) for name, items in bodies.items()}
-
-
-def _describe_file(path: str, content: bytes) -> list[Code]:
+def _describe_file(path: str, content: bytes) -> list[FunctionCode]:
     code = None
     if content.startswith(ELF_MAGIC):
         code = read_or_ignore(lambda: list(_describe_executable(path, content, parse_elf(content, path))))
@@ -119,11 +81,11 @@ def _describe_file(path: str, content: bytes) -> list[Code]:
     return code or [_describe_words(path, content)]
 
 
-def _describe_words(path: str, content: bytes) -> Code:
-    return "/" + _VERSION.sub("", path), list(map(zlib.crc32, _WORD.findall(content)))
+def _describe_words(path: str, content: bytes) -> FunctionCode:
+    return FunctionCode("/" + _VERSION.sub("", path), list(map(zlib.crc32, _WORD.findall(content))))
 
 
-def _describe_archive(content: bytes) -> Iterator[Code]:
+def _describe_archive(content: bytes) -> Iterator[FunctionCode]:
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         entries = [entry for entry in archive.infolist() if entry.compress_type <= zipfile.ZIP_DEFLATED]
         if sum(entry.file_size for entry in entries) <= _MAX_NESTED_SIZE:
@@ -131,15 +93,29 @@ def _describe_archive(content: bytes) -> Iterator[Code]:
                 yield _describe_words(entry.filename, archive.open(entry).read(entry.file_size))
 
 
-def _describe_executable(path: str, content: bytes, elf: Elf) -> Iterator[Code]:
+def _describe_executable(path: str, content: bytes, elf: Elf) -> Iterator[FunctionCode]:
+    from iced_x86 import Mnemonic
+
     table = FunctionTable(memoryview(content), elf)
     names = {item.start: zlib.crc32(item.symbol.encode()) for item in table.functions}
     addresses = get_constant_addresses(elf)
     for start, end, symbol in table.functions:
-        if _GO_MODULE.match(symbol) or not is_library_function(symbol):
-            yield symbol, describe_instructions(table.read_code(start, end), start, names, addresses)
-    for start, end in () if table.functions else elf.code_ranges:
-        yield "/" + _VERSION.sub("", path), describe_instructions(content[start:end], start, {}, addresses)
+        if _is_compared(symbol):
+            yield FunctionCode(
+                symbol, describe_instructions(table.read_code(start, end), start, names, addresses)
+            )
+    for start, end in table.list_unnamed_ranges():
+        tokens = describe_instructions(table.read_code(start, end), start, names, addresses)
+        # No feature may span two functions, whose order can change.
+        for _, group in groupby(tokens, lambda token: token == Mnemonic.RET):
+            yield FunctionCode("/" + _VERSION.sub("", path), list(group))
+    for symbol, words in read_data_objects(content, elf, addresses):
+        if _is_compared(symbol):
+            yield FunctionCode(symbol, words)
+
+
+def _is_compared(symbol: str) -> bool:
+    return bool(_GO_MODULE.match(symbol)) or not is_library_function(symbol)
 
 
 def get_constant_addresses(elf: Elf) -> range:

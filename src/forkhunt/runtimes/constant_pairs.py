@@ -72,8 +72,8 @@ def _hash_contexts(code: Code, size: int) -> NDArray[np.uint64]:
 
 def list_unmatched_indexes(old: Code, new: Code) -> set[int]:
     """Return the indexes of the instructions of `new` that `old` does not have in the same context."""
-    is_moved = ~np.isin(*(_hash_contexts(code, _LONG_CONTEXT_SIZE) for code in (new, old)))
-    indexes = np.flatnonzero(is_moved)
+    old_hashes, new_hashes = (_hash_contexts(code, _LONG_CONTEXT_SIZE) for code in (old, new))
+    indexes = np.flatnonzero(~np.isin(new_hashes, old_hashes))
     old_hashes, new_hashes = (_hash_contexts(code, _SHORT_CONTEXT_SIZE) for code in (old, new))
     keys = new_hashes[indexes]
     old_counts, new_counts = (

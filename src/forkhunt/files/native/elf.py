@@ -2,7 +2,7 @@
 
 import io
 import re
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -102,11 +102,16 @@ def load_address_space(content: bytes, elf: Elf) -> bytearray:
     memory = bytearray(max(segment.address + segment.file_size for segment in segments))
     for address, offset, size, _, _ in segments:
         memory[address : address + size] = content[offset : offset + size]
+    for address, addend in list_relative_relocations(content):
+        memory[address : address + 8] = addend.to_bytes(8, "little")
+    return memory
+
+
+def list_relative_relocations(content: bytes) -> Iterator[tuple[int, int]]:
+    """Yield the address and the value, at base 0, of each pointer within the executable."""
     for section in ElfReader(content).iter_sections("SHT_RELA"):
         relocations = np.frombuffer(section.data(), _RELOCATION)
-        for address, _, addend in relocations[relocations["info"] == _R_X86_64_RELATIVE].tolist():
-            memory[address : address + 8] = addend.to_bytes(8, "little")
-    return memory
+        yield from relocations[relocations["info"] == _R_X86_64_RELATIVE][["address", "addend"]].tolist()
 
 
 def _read_tables(file: ELFFile) -> Elf:

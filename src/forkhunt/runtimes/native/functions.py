@@ -49,10 +49,15 @@ def _read_functions(content: bytes, elf: Elf) -> Iterator[Function]:
     ):
         for index in range(table.function_count):
             yield Function(table.read_entry(index), table.read_entry(index + 1), table.read_name(index))
-        return
+    else:
+        yield from read_symbols(file, _STT_FUNC)
+
+
+def read_symbols(file: Any, symbol_type: int) -> Iterator[Function]:
+    """Yield the addresses and the name of each symbol of the ElfReader `file` that has `symbol_type`."""
     for section in (*file.iter_sections("SHT_SYMTAB"), *file.iter_sections("SHT_DYNSYM")):
         names, symbols = section.stringtable.data(), np.frombuffer(section.data(), _SYMBOL)
-        symbols = symbols[(symbols["info"] & 0xF == _STT_FUNC) & (symbols["size"] > 0)]
+        symbols = symbols[(symbols["info"] & 0xF == symbol_type) & (symbols["size"] > 0)]
         for offset, start, size in symbols[["name", "value", "size"]].tolist():
             name = names[offset : names.index(0, offset)].decode(errors="replace")
             yield Function(start, start + size, _demangle_symbol(name))
@@ -96,6 +101,17 @@ class FunctionTable:
         """Return the name of the function that contains `address`, or "" for none."""
         index = bisect_right(self.functions, address, key=lambda function: function.start) - 1
         return self.functions[index].symbol if index >= 0 and address < self.functions[index].end else ""
+
+    def list_unnamed_ranges(self) -> Iterator[tuple[int, int]]:
+        """Yield the addresses of the code that is in no function, as in a stripped executable."""
+        for low, high in self._elf.code_ranges:
+            for address, offset, size, _, _ in self._elf.segments:
+                if offset <= low < offset + size:
+                    start, end = address + low - offset, address + high - offset
+                    for function in (item for item in self.functions if start <= item.start < end):
+                        yield start, function.start
+                        start = function.end
+                    yield start, end
 
     def describe_missing_name(self, name: str) -> str:
         """Return the text of the error for a `name` without functions."""

@@ -9,12 +9,15 @@ import numba
 
 from forkhunt.model.build import Build
 from forkhunt.runtimes.compilation import compile_entry
+from forkhunt.runtimes.function_differences import FunctionCode
 from forkhunt.runtimes.pointers import multiply_wrapping
 from forkhunt.runtimes.wasm import templates as code
-from forkhunt.runtimes.wasm.binary import Body, Section, read_bodies, read_sections
+from forkhunt.runtimes.wasm.binary import Body, Reader, Section, read_bodies, read_sections
 from forkhunt.runtimes.wasm.compiler import read_build
+from forkhunt.runtimes.wasm.constants import find_return_addresses
 from forkhunt.runtimes.wasm.decoder import list_instructions, skip_instruction, skip_integer
 from forkhunt.runtimes.wasm.locations import load_source_map
+from forkhunt.runtimes.wasm.rewriter import Module
 
 # Longer constants and offsets are mostly addresses, which any change can shift.
 _MAX_IMMEDIATE_SIZE: Final = 2
@@ -76,14 +79,18 @@ def list_changed_functions(build: Build, other_build: Build) -> frozenset[str] |
     return frozenset(function for function, _ in (counts - other_counts) + (other_counts - counts))
 
 
-def describe_functions(build: Build) -> Iterator[tuple[str, list[int]]]:
-    """Yield each copy of each of the client's own source functions, with its name and its instructions."""
-    section, source_map = read_sections(read_build(build))[Section.CODE], load_source_map(build)
+def describe_functions(build: Build) -> Iterator[FunctionCode]:
+    """Yield each copy of each of the client's own source functions."""
+    module, source_map = Module(read_build(build)), load_source_map(build)
+    section, return_addresses = module.sections[Section.CODE], find_return_addresses(module)
     for body in read_bodies(section):
         if source_map.collect_locations(body.start, body.end):
-            functions = defaultdict(list)
+            tokens, literals = defaultdict[str, list[int]](list), defaultdict[str, list[int]](list)
             for offset in list_instructions(section, body.start, body.end):
                 if not code.LOCAL_GET <= section[offset] <= code.LOCAL_TEE:
                     name = source_map.find_location(offset).function
-                    functions[name].append(_describe_instruction(section, offset))
-            yield from functions.items()
+                    tokens[name].append(token := _describe_instruction(section, offset))
+                    if token in (code.I32_CONST, code.I64_CONST):
+                        value = Reader(section, offset + 1).read_signed()
+                        literals[name] += [value] * (value != 0 and value not in return_addresses)
+            yield from (FunctionCode(name, tokens[name], literals[name]) for name in tokens)

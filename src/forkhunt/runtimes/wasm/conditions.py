@@ -45,9 +45,6 @@ class Outcome(NamedTuple):
     condition: Condition
     is_true: bool
 
-    def negate(self) -> "Outcome":
-        return Outcome(self.condition, not self.is_true)
-
 
 @lru_cache(maxsize=16)
 def _list_conditions(build: Build) -> list[Condition]:
@@ -121,11 +118,10 @@ def _map_conditions(build: Build, successor: Build) -> dict[Condition, Condition
     return conditions
 
 
-def list_new_outcomes(build: Build, successor: Build) -> list[Outcome]:
-    """Return both outcomes of each of the client's conditions in `successor` that `build` does not have."""
+def list_new_conditions(build: Build, successor: Build) -> set[Condition]:
+    """Return the client's conditions in `successor` that `build` does not have."""
     kept = set(_map_conditions(build, successor).values())
-    groups = _group_conditions(successor, _get_file_name, kept).values()
-    return [Outcome(item, is_true) for group in groups for item in group for is_true in (False, True)]
+    return set[Condition]().union(*_group_conditions(successor, _get_file_name, kept).values())
 
 
 def map_outcomes(build: Build, outcomes: Iterable[Outcome], successor: Build) -> dict[Outcome, Outcome]:

@@ -30,12 +30,16 @@ def _find_static_addresses(module: Module) -> range:
     return range(reader.read_signed(), page_count * layout.WASM_PAGE_SIZE)
 
 
+def find_return_addresses(module: Module) -> range:
+    """Go stores the address at which a call returns: a function index from 4,096, and 16 bits of a block."""
+    return range(1 << 28, (1 << 28) + (len(module.function_types) << 16) * is_go_module(module))
+
+
 def read_code(build: Build) -> Code:
     """Return the code of `build`, without addresses and offsets. It is located in its code section."""
     module, source_map = Module(read_build(build)), load_source_map(build)
     section, addresses = module.sections[Section.CODE], _find_static_addresses(module)
-    # Go stores the address at which a call returns: a function index from 4,096, and 16 bits of a block.
-    return_addresses = range(1 << 28, (1 << 28) + (len(module.function_types) << 16) * is_go_module(module))
+    return_addresses = find_return_addresses(module)
     opcodes, constants = array("H"), []
     for index, body in enumerate(binary.read_bodies(section), module.import_count):
         for offset in (

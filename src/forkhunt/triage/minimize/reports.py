@@ -77,7 +77,15 @@ class _ReportGoal(Goal):
 def _is_blocking(simulator: Simulator, scenario: Scenario, result: RunResult, report: Report) -> bool:
     """Repeat the experiments that made `report` blocking, which cost too much for every candidate."""
     if report.is_attributed:
-        return not set(attribute_stall(simulator, scenario, result).suspects).isdisjoint(report.named_clients)
+        stall, reason = attribute_stall(simulator, scenario, result), report.symptom.stall_reason
+        # A default cluster with the same faults can show the bug, while `scenario` stalls on any build.
+        is_same_cluster = (stall.scenario.stakes, stall.scenario.genesis) == (
+            scenario.stakes,
+            scenario.genesis,
+        )
+        if reason == "specific" and not (stall.reason == reason and is_same_cluster):
+            return False
+        return not set(stall.suspects).isdisjoint(report.named_clients)
     failure = find_report_evidence(scenario, result, report) if report.kind == "client_failure" else None
     return not isinstance(failure, ClientFailure) or is_failure_blocking(simulator, scenario, result, failure)
 

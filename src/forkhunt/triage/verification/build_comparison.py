@@ -21,6 +21,7 @@ from forkhunt.simulator.state import MAX_SHADOWS
 from forkhunt.triage import tuning
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.verification.binding import Binding
+from forkhunt.triage.verification.forms import Form
 from forkhunt.triage.verification.lineage import Lineage
 from forkhunt.triage.verification.upgrades import hide_runs
 
@@ -88,6 +89,11 @@ class BuildComparison:
         return hide_runs(
             Simulator(self.simulator.protocol, {**self._retimed_runtimes, **runtimes}, all_builds)
         )
+
+    def replace_culprit(self, form: Form, culprit: str, build: Build, runtime: Runtime) -> Simulator:
+        """Return the simulator of `form`, in which `build` and its `runtime` have the name `culprit`."""
+        simulator = self.replace_old_builds({culprit: build}, {culprit: runtime})
+        return simulator.copy_with_protocol(form.simulator.protocol)
 
     def compare_nodes(
         self,

@@ -4,7 +4,8 @@ A branch that lacks a fix can have exactly the runs of a release with it, so onl
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from functools import cache
 from typing import Final, NamedTuple
 
 import msgspec
@@ -13,15 +14,20 @@ import numpy as np
 from forkhunt.model.fixes import CodeChange, FixTarget, FunctionChange, Succession
 from forkhunt.model.identity import hash_keys
 from forkhunt.model.work import VerifyRequest
-from forkhunt.runtimes.code_features import FunctionDifference, compare_code
+from forkhunt.runtimes.code_features import compare_code
+from forkhunt.runtimes.function_differences import FunctionDifference
 from forkhunt.runtimes.work_clock import exclude_work
 from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.culprits import Roles
+from forkhunt.triage.verification.forms import Form
+from forkhunt.triage.verification.idle_functions import list_idle_functions
 
-# Every result stores its change. These bound one successor's to about 45 kB.
+# Every result stores its change. These bound one successor's to about 75 kB.
 _MAX_FUNCTION_COUNT: Final = 1024
 _MAX_FEATURE_COUNT: Final = 8192
 _MAX_SAMPLE_LENGTH: Final = 32
+_MAX_HUNK_COUNT: Final = 1024
+_HUNK_SAMPLE_LENGTH: Final = 5
 
 # By the name of a function.
 Differences = Mapping[str, FunctionDifference]
@@ -41,9 +47,13 @@ class Inheritance(NamedTuple):
 
 
 class _Pair(NamedTuple):
-    """The `differences` of the build `name` from a culprit. `located` are those at the bug's location."""
+    """The `differences` of the build `name` from `old_name`, whose file has the digest prefix `culprit`.
+
+    `located` are those at the bug's location.
+    """
 
     culprit: str
+    old_name: str
     name: str
     differences: Differences
     located: Differences
@@ -52,7 +62,10 @@ class _Pair(NamedTuple):
 class ChangeChecker:
     """Compares the code of each culprit of one form with that of each build that must be free of its bug."""
 
-    def __init__(self, comparison: BuildComparison, roles: Roles, target: FixTarget) -> None:
+    def __init__(self, comparison: BuildComparison, form: Form, roles: Roles, target: FixTarget) -> None:
+        self._hash_idle_functions = cache(
+            lambda old, new: set(map(_hash_name, list_idle_functions(comparison, form, old, new)))
+        )
         cause = target.report.cause if target.report else target.cause
         locations = [item for item in (cause.locations if cause else ()) if item.confidence == "high"]
         self._pairs = []
@@ -64,9 +77,11 @@ class ChangeChecker:
             functions = {
                 item.function for item in locations if item.client == old_name and old.runtime == "wasm"
             }
-            located = {key: differences[key] for key in differences.keys() & functions}
+            located = {
+                key: differences[key] for key in differences.keys() & functions if differences[key].is_change
+            }
             culprit = comparison.lineage.old[old_name].file_digest[:16]
-            self._pairs.append(_Pair(culprit, name, differences, located))
+            self._pairs.append(_Pair(culprit, old_name, name, differences, located))
 
     def find_inheritance(self, form_key: str, request: VerifyRequest) -> Inheritance:
         """Return whether the new builds inherit what `request` accepts for the form with `form_key`."""
@@ -90,31 +105,44 @@ class ChangeChecker:
 
     def _list_lacking_builds(self, change: CodeChange) -> tuple[str, ...]:
         """Return the new builds that contain none of the changes of their culprit in `change`."""
-        names = {
-            new
-            for culprit, new, differences, _ in self._pairs
-            if not any(
-                item.culprit == culprit and contains_change(differences, item.functions)
-                for item in change.successions
-            )
-        }
-        return tuple(sorted(names))
+        return tuple(sorted({pair.name for pair in self._pairs if not self._has_change(pair, change)}))
+
+    def _has_change(self, pair: _Pair, change: CodeChange) -> bool:
+        samples = [item.functions for item in change.successions if item.culprit == pair.culprit]
+        if any(contains_change(pair.differences, functions) for functions in samples):
+            return True
+        # A release may revert a change that the run of the bug never reaches.
+        idle = self._hash_idle_functions(pair.old_name, pair.name) if samples else set()
+        relevant = (tuple(item for item in functions if item.name_hash not in idle) for functions in samples)
+        return any(functions and contains_change(pair.differences, functions) for functions in relevant)
 
 
 def sample_functions(differences: Differences) -> tuple[FunctionChange, ...]:
-    """Return the smallest `differences`, as a fix is mostly small, each with its lowest hashes."""
-    names = sorted(differences, key=lambda key: (*_rank_difference(differences[key]), key))
-    names = names[:_MAX_FUNCTION_COUNT]
+    """Return the smallest `differences` and hunks, as a fix is mostly small, each with its lowest hashes."""
+    names = [name for name, item in differences.items() if item.removed or item.added]
+    names = sorted(names, key=lambda key: (*_rank_difference(differences[key]), key))[:_MAX_FUNCTION_COUNT]
     length = min(_MAX_SAMPLE_LENGTH, _MAX_FEATURE_COUNT // (2 * len(names) or 1))
-
-    def pack_sample(features: tuple[int, ...]) -> bytes:
-        return np.array(features[:length], "<u4").tobytes()
-
-    items = ((zlib.crc32(name.encode()), differences[name]) for name in names)
-    return tuple(
-        FunctionChange(name, pack_sample(item.removed), pack_sample(item.added), item.is_in_both)
-        for name, item in items
+    hunks = sorted(
+        (len(hunk), name, sorted(hunk)) for name in differences for hunk in differences[name].hunks
     )
+    samples = [
+        *((name, differences[name].removed[:length], differences[name].added[:length]) for name in names),
+        *((name, hunk[:_HUNK_SAMPLE_LENGTH], ()) for _, name, hunk in hunks[:_MAX_HUNK_COUNT]),
+    ]
+    return tuple(
+        FunctionChange(
+            _hash_name(name), _pack_sample(removed), _pack_sample(added), differences[name].is_in_both
+        )
+        for name, removed, added in samples
+    )
+
+
+def _hash_name(name: str) -> int:
+    return zlib.crc32(name.encode())
+
+
+def _pack_sample(features: Sequence[int]) -> bytes:
+    return np.array(features, "<u4").tobytes()
 
 
 def _rank_difference(difference: FunctionDifference) -> tuple[bool, int]:
@@ -124,12 +152,12 @@ def _rank_difference(difference: FunctionDifference) -> tuple[bool, int]:
 def contains_change(differences: Differences, functions: tuple[FunctionChange, ...]) -> bool:
     """Test whether the build with `differences` has more new code of `functions` than old code.
 
-    One function that is closer to its old form refutes that, because it can be the faulty one.
+    One function or hunk that is closer to its old form refutes that, because it can be the faulty one.
     """
-    balance, by_hash = 0.0, {zlib.crc32(name.encode()): item for name, item in differences.items()}
+    balance, by_hash = 0.0, {_hash_name(name): item for name, item in differences.items()}
     for function in functions:
         difference = by_hash.get(function.name_hash, FunctionDifference((), (), True))
-        removed_share = _measure_share(function.removed, difference.removed)
+        removed_share = _measure_share(function.removed, difference.removed + difference.lost)
         added_share = _measure_share(function.added, difference.added)
         # A pure insertion or deletion has only one side.
         new_share = added_share if function.added else removed_share

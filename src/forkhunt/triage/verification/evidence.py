@@ -5,17 +5,19 @@ In both cases, any faulty code that a successor has kept must be tested.
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import count
+from itertools import chain, count
+from typing import Any
 
 from forkhunt.model.fixes import FixEvidence, FixReason
 from forkhunt.runtimes.wasm.sanitized import select_sanitized_runtime
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage import tuning
-from forkhunt.triage.verification.mutants import ConstantChecker
+from forkhunt.triage.verification.mutants import ConstantChecker, MutantChecker
 from forkhunt.triage.verification.series import TrialSeries
 from forkhunt.triage.verification.shadow_checks import ShadowChecker
 from forkhunt.triage.verification.trials import CodeCheck, Trial, TrialResult, TrialRunner
 from forkhunt.triage.verification.triggers import TriggerChecker
+from forkhunt.triage.verification.wasm_guards import WasmGuardChecker
 
 
 def _list_sanitized_builds(simulator: Simulator, names: Iterable[str]) -> set[str]:
@@ -46,13 +48,18 @@ class EvidenceSearch:
         outcome = evidence or self._count_hits(recorded, has_known_triggers=triggers.is_complete)
         if not isinstance(outcome, FixEvidence):
             return outcome
-        reasons = self._check_code(triggers) or self._check_code(ConstantChecker(*arguments))
-        if not reasons and any(item.runtime == "native" for item in self._form.simulator.builds.values()):
+        checks = chain[CodeCheck](
+            [triggers], (create_check(*arguments) for create_check in self._list_mutant_checks())
+        )
+        return next(filter(None, map(self._check_code, checks)), outcome)
+
+    def _list_mutant_checks(self) -> Iterator[type[MutantChecker[Any]]]:
+        yield from (ConstantChecker, WasmGuardChecker)
+        if any(build.runtime == "native" for build in self._form.simulator.builds.values()):
             # WebAssembly campaigns must not pay for the libraries of the native runtime.
             from forkhunt.triage.verification.native_guards import NativeGuardChecker
 
-            reasons = self._check_code(NativeGuardChecker(*arguments))
-        return reasons or outcome
+            yield NativeGuardChecker
 
     def _run_trials(self, trials: Iterable[Trial]) -> Iterator[TrialResult]:
         return self._series.run_trials(trials, tuning.EVIDENCE_SHARE)

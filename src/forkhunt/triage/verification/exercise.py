@@ -152,6 +152,7 @@ def list_missed_inputs(
         reasons.append(FixReason("missed_votes", clients))
     if isinstance(old.evidence, Divergence) and not missed:
         height = min(old.evidence.height, old.scenario.heights)
-        if not _has_values(protocol, old.evidence, height, new):
+        # A node that installs a snapshot can skip the height at which the run may end.
+        if not any(_has_values(protocol, old.evidence, item, new) for item in (height, old.evidence.height)):
             reasons.append(FixReason("missed_values", fields=(("height", height),)))
     return reasons

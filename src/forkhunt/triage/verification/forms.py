@@ -18,9 +18,11 @@ from forkhunt.observers.symptoms import find_symptom, is_fork, list_symptoms
 from forkhunt.simulator.oracle import Divergence, Finalization
 from forkhunt.simulator.result import ClientFailure, Hit, RunResult
 from forkhunt.simulator.simulator import Simulator
+from forkhunt.triage import tuning
 from forkhunt.triage.attribution.code_paths import list_failing_nodes
 from forkhunt.triage.attribution.occurrences import Occurrence
 from forkhunt.triage.attribution.selection import create_attribution
+from forkhunt.triage.budgets import take_within_work
 from forkhunt.triage.causes.inspector import get_inspectors
 from forkhunt.triage.causes.masks import MaskedRunner
 from forkhunt.triage.detection.failure_checks import is_failure_blocking
@@ -32,6 +34,7 @@ from forkhunt.triage.detection.reports import (
     list_stall_references,
     run_report_scenario,
 )
+from forkhunt.triage.detection.stall_trials import vary_timing
 from forkhunt.triage.detection.stalls import is_stalled, is_waiting_for_timeouts
 from forkhunt.triage.replay.inputs.replay import apply_recorded_inputs
 from forkhunt.triage.replay.reproduction import find_divergence
@@ -304,7 +307,17 @@ class ReportForm(Form):
             return False
         references = self._list_references(variant)
         finished_count = sum(self.simulator.run(item).ending == "finished" for item in references)
-        return 2 * finished_count >= len(references)
+        if 2 * finished_count < len(references):
+            return False
+        # With one timing, they can pass a stall of the protocol by chance.
+        references = list(dict.fromkeys(references))
+        stall_count, reference_count = 1, 0
+        trials = range(1, tuning.TIMING_TRIAL_COUNT) if references else ()
+        for trial in take_within_work(trials, tuning.STALL_TEST_WORK):
+            stall_count += is_stalled(simulator.run(vary_timing(scenario, trial)))
+            reference = references[trial // 2 % len(references)]
+            reference_count += is_stalled(self.simulator.run(vary_timing(reference, trial)))
+        return stall_count > tuning.STALL_RATE_FACTOR * reference_count
 
     def _list_references(self, scenario: Scenario) -> list[Scenario]:
         """Return the variants of the stalling `scenario` without the culprit."""

@@ -30,6 +30,13 @@ from forkhunt.triage.verification.upgrades import hide_runs
 Change = TypeVar("Change")
 
 
+class Variant(NamedTuple):
+    """A successor with some changes reverted."""
+
+    build: Build
+    runtime: Runtime
+
+
 class _Mutant(NamedTuple):
     """`runtime` is a variant of the successor `name`, at `location`."""
 
@@ -57,25 +64,25 @@ class MutantChecker(ABC, Generic[Change]):
         for old, new in roles.list_changed_successions():
             for change in self._find_decisive_changes(old, new):
                 with exclude_work():
-                    for build in self._create_mutants(comparison.simulator.builds[new], change):
-                        mutant = _Mutant(new, self._describe_change(change), self._load_runtime(build))
-                        self._mutants[mutant] = self._run_count
+                    for runtime in self._create_mutants(new, change):
+                        self._mutants[_Mutant(new, self._describe_change(change), runtime)] = self._run_count
 
     @abstractmethod
-    def _list_changes(self, old_build: Build, build: Build) -> Sequence[Change]: ...
+    def _list_groups(self, old: str, new: str) -> list[Sequence[Change]]:
+        """Return the changes from the build `old` to `new`. Each group is first reverted as a whole."""
 
     @abstractmethod
-    def _revert_changes(self, build: Build, changes: Sequence[Change]) -> Build: ...
+    def _revert_changes(self, name: str, changes: Sequence[Change]) -> Variant: ...
 
     @abstractmethod
-    def _create_mutants(self, build: Build, change: Change) -> Iterable[Build]: ...
+    def _create_mutants(self, name: str, change: Change) -> Iterable[Runtime]: ...
 
     @abstractmethod
     def _describe_change(self, change: Change) -> str: ...
 
-    def _is_old_bug(self, hit: OldHit) -> bool:
-        """Test whether `hit`, in which a reversal has the symptom, counts as the return of the bug."""
-        return True
+    def _find_old_bug(self, simulator: Simulator) -> OldHit | None:
+        """Return the run of the form on `simulator`, if it counts as the return of the bug."""
+        return self._form.find_hit(simulator, self._form.scenario)
 
     def is_pending(self, run_count: int) -> bool:
         return bool(self._mutants)
@@ -98,50 +105,63 @@ class MutantChecker(ABC, Generic[Change]):
             return FixReason(self._code, (name,), (("location", location),))
         return None
 
-    def _load_runtime(self, build: Build) -> Runtime:
-        return load_runtime(build, daemon=self._comparison.simulator.protocol.daemon)
+    def _get_builds(self, old: str, new: str) -> tuple[Build, Build]:
+        return self._comparison.old_simulator.builds[old], self._comparison.simulator.builds[new]
 
-    def _substitute_build(self, old: str, build: Build, runtime: Runtime) -> Simulator:
-        simulator = self._comparison.replace_old_builds({old: build}, {old: runtime})
-        return simulator.copy_with_protocol(self._form.simulator.protocol)
+    def _load_variant(self, build: Build) -> Variant:
+        return Variant(build, load_runtime(build, daemon=self._comparison.simulator.protocol.daemon))
 
-    def _find_decisive_changes(self, old: str, new: str) -> Sequence[Change]:
+    def _find_decisive_changes(self, old: str, new: str) -> list[Change]:
         """Return few changes from `old` to `new` whose reversal shows the item among the old builds."""
         comparison, form = self._comparison, self._form
-        build = comparison.simulator.builds[new]
-        with exclude_work():
-            changes = self._list_changes(comparison.old_simulator.builds[old], build)
-        if not changes:
-            return ()
-        control = self._substitute_build(old, build, comparison.simulator.runtimes[new])
+        successor = Variant(comparison.simulator.builds[new], comparison.simulator.runtimes[new])
+        control = comparison.replace_culprit(form, old, *successor)
         try:
+            with exclude_work():
+                groups = list(filter(None, self._list_groups(old, new)))
             # Beside the old builds, a release can have the symptom for other reasons.
-            if form.find_hit(control, form.scenario):
-                return ()
+            if not groups or self._find_old_bug(control):
+                return []
             expected = _summarize_run(control.run(form.scenario))
         except InputError:
-            return ()
+            return []
+        changes = [change for group in groups for change in self._reduce_group(old, new, group, expected)]
+        return changes[: tuning.MAX_REVERSAL_COUNT]
+
+    def _reduce_group(
+        self, old: str, new: str, changes: Sequence[Change], expected: object
+    ) -> Sequence[Change]:
+        """Return a part of `changes` that brings the bug back. Without any, a run is as `expected`."""
         decisive: Sequence[Change] = ()
-        groups = [changes]
+        groups, form = [changes], self._form
         for _ in range(tuning.MAX_REVERSAL_COUNT):
             if not groups or self._budget.is_spent:
                 break
             group = groups.pop()
             try:
                 with exclude_work():
-                    reversal = self._revert_changes(build, group)
-                    runtime = self._load_runtime(reversal)
-                simulator = self._substitute_build(old, reversal, runtime)
-                if (hit := form.find_hit(simulator, form.scenario)) and self._is_old_bug(hit):
+                    simulator = self._comparison.replace_culprit(form, old, *self._revert_changes(new, group))
+                if self._find_old_bug(simulator):
                     decisive, groups = group, []
-                elif _summarize_run(simulator.run(form.scenario)) == expected:
+                elif len(group) == 1 or _summarize_run(simulator.run(form.scenario)) == expected:
                     continue
             except InputError:
                 pass
             # One reversal, as of a size or an offset, can break the build and hide the effect of the others.
             if middle := len(group) // 2:
                 groups += group[middle:], group[:middle]
-        return decisive[: tuning.MAX_REVERSAL_COUNT]
+        return decisive
+
+
+class GuardChecker(MutantChecker[Change]):
+    """The changes are new conditions, and a reversal inverts them."""
+
+    _code = "untested_guard"
+    _run_count = 1
+
+    def _find_old_bug(self, simulator: Simulator) -> OldHit | None:
+        hit = super()._find_old_bug(simulator)
+        return hit if hit and self._form.is_recorded_failure(hit) else None
 
 
 class ConstantChecker(MutantChecker[ChangedConstant]):
@@ -151,14 +171,17 @@ class ConstantChecker(MutantChecker[ChangedConstant]):
     # One run can lack another condition of the bug.
     _run_count = tuning.CONCLUSIVE_HIT_COUNT
 
-    def _list_changes(self, old_build: Build, build: Build) -> Sequence[ChangedConstant]:
-        return list_changed_constants(old_build, build)
+    def _list_groups(self, old: str, new: str) -> list[Sequence[ChangedConstant]]:
+        return [list_changed_constants(*self._get_builds(old, new))]
 
-    def _revert_changes(self, build: Build, changes: Sequence[ChangedConstant]) -> Build:
-        return replace_constants(build, {change: change.old_value for change in changes})
+    def _revert_changes(self, name: str, changes: Sequence[ChangedConstant]) -> Variant:
+        return self._load_values(name, {change: change.old_value for change in changes})
 
-    def _create_mutants(self, build: Build, change: ChangedConstant) -> Iterable[Build]:
-        return [replace_constants(build, {change: 2 * change.value - change.old_value})]
+    def _create_mutants(self, name: str, change: ChangedConstant) -> Iterable[Runtime]:
+        return [self._load_values(name, {change: 2 * change.value - change.old_value}).runtime]
 
     def _describe_change(self, change: ChangedConstant) -> str:
         return f"{change.old_value} became {change.value}"
+
+    def _load_values(self, name: str, values: dict[ChangedConstant, int]) -> Variant:
+        return self._load_variant(replace_constants(self._comparison.simulator.builds[name], values))

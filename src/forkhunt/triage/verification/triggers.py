@@ -1,14 +1,12 @@
 """Looks for a condition that made the old run fail, and that a successor has kept without any run taking it.
 
 A release that moves a bug to other inputs, or hides it behind other timing, passes every run as a true fix
-does. Only its code differs (journal/decisions/untested-triggers.md). A successor can also keep the faulty
-code behind a *guard*: a new condition whose other result repeats the old failure.
+does. Only its code differs (journal/decisions/untested-triggers.md).
 """
 
 from collections.abc import Iterable, Iterator
-from typing import Final, NamedTuple
+from typing import Final
 
-from forkhunt.model.errors import InputError
 from forkhunt.model.failures import list_failure_frames
 from forkhunt.model.fixes import FixReason
 from forkhunt.model.scenario import Scenario
@@ -27,22 +25,14 @@ from forkhunt.triage.verification.forms import Form
 from forkhunt.triage.verification.shadow_checks import ShadowChecker
 
 # The analysis of a finding has compiled this variant of a build already.
-_PROBES: Final = Probes.COMPARISONS | Probes.STORES | Probes.CALLS
-
-
-class _Origin(NamedTuple):
-    """`outcome` of `culprit`, or else that of a condition which only its `successor` has."""
-
-    culprit: str
-    outcome: Outcome
-    successor: str | None = None
+SWITCH_PROBES: Final = Probes.COMPARISONS | Probes.STORES | Probes.CALLS
 
 
 @exclude_work()
 def _load_probed_runtimes(simulator: Simulator, names: Iterable[str]) -> dict[str, ProbedRuntime]:
     runtimes = ((name, simulator.runtimes[name]) for name in names)
     return {
-        name: ProbedRuntime(runtime.build, _PROBES, fuel_limit=tuning.MAX_STEP_FUEL)
+        name: ProbedRuntime(runtime.build, SWITCH_PROBES, fuel_limit=tuning.MAX_STEP_FUEL)
         for name, runtime in runtimes
         if isinstance(runtime, WasmRuntime)
     }
@@ -53,20 +43,19 @@ def _collect_outcomes(runtime: ProbedRuntime) -> set[Outcome]:
 
 
 class TriggerChecker:
-    """Implements `CodeCheck` for guards, and for *triggers*: the outcomes in a culprit that `form` needs."""
+    """Implements `CodeCheck` for *triggers*: the outcomes of a culprit's comparisons that `form` needs."""
 
     def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
         self._form, self._simulator, pairs = form, comparison.simulator, roles.list_changed_successions()
-        self._comparison = comparison
         self._old = _load_probed_runtimes(form.simulator, dict.fromkeys(old for old, _ in pairs))
         # Runs select a probed runtime by its digest, so one name stands for all builds that have it.
         names = {self._simulator.digests[new]: new for _, new in pairs}
         pairs = [(old, names[self._simulator.digests[new]]) for old, new in pairs]
         self._new = _load_probed_runtimes(self._simulator, names.values())
         self._old_simulator = form.simulator.copy_with_runtimes(self._old)
-        self._triggers: dict[_Origin, bool] = {}
-        # By successor and by its outcome.
-        self._untested: dict[str, dict[Outcome, _Origin]] = {name: {} for name in self._new}
+        self._triggers: dict[tuple[str, Outcome], bool] = {}
+        # By successor and by its outcome: the culprit and the outcome that this one stands for.
+        self._untested: dict[str, dict[Outcome, tuple[str, Outcome]]] = {name: {} for name in self._new}
         # Whether a successor that has kept a trigger would be noticed.
         self.is_complete = bool(pairs) and bool(self._old) and self._is_shown()
         if not self.is_complete:
@@ -79,12 +68,10 @@ class TriggerChecker:
             kept = conditions.map_outcomes(self._old[old].build, outcomes, self._new[new].build)
             self.is_complete &= 2 * len(kept) >= len(outcomes)
             self._untested[new] |= {
-                other: _Origin(old, outcome)
+                other: (old, outcome)
                 for outcome, other in kept.items()
                 if not self._is_assertion(outcome, other)
             }
-            added = conditions.list_new_outcomes(self._old[old].build, self._new[new].build)
-            self._untested[new] |= {outcome: _Origin(old, outcome, new) for outcome in added}
 
     def is_pending(self, run_count: int) -> bool:
         # Ordinary runs take most outcomes, which spares each of those an experiment.
@@ -117,25 +104,16 @@ class TriggerChecker:
 
     def find_untested_code(self) -> FixReason | None:
         for name, outcome in self._list_triggers():
-            fields = (("location", outcome.condition.location.format_text()),)
-            is_guard = self._untested[name][outcome].successor is not None
-            return FixReason("untested_guard" if is_guard else "untested_trigger", (name,), fields)
+            location = outcome.condition.location.format_text()
+            return FixReason("untested_trigger", (name,), (("location", location),))
         return None
 
     def _list_triggers(self) -> Iterator[tuple[str, Outcome]]:
-        """Yield each untested outcome that stands for a trigger or opens a guard, with its successor."""
+        """Yield each untested outcome that stands for a trigger, with its successor."""
         for name, outcomes in self._untested.items():
             for outcome, origin in sorted(outcomes.items(), key=repr):
-                # No experiment changes a condition that no run has reached.
-                if origin.successor and outcome.negate() in outcomes:
-                    continue
                 if origin not in self._triggers:
-                    culprit, needed, successor = origin
-                    self._triggers[origin] = (
-                        self._is_guard(culprit, needed, successor)
-                        if successor
-                        else self._is_trigger(culprit, needed)
-                    )
+                    self._triggers[origin] = self._is_trigger(*origin)
                 if self._triggers[origin]:
                     yield name, outcome
 
@@ -150,28 +128,6 @@ class TriggerChecker:
             and outcome.condition.constants == kept_outcome.condition.constants
             and any(f" {location.function} " in f"{frame} " for frame in list_failure_frames(failure.message))
         )
-
-    def _is_guard(self, culprit: str, outcome: Outcome, successor: str) -> bool:
-        """Test whether `successor` repeats the old failure of `culprit` only if it is given `outcome`."""
-        runtime, form = self._new[successor], self._form
-        simulator = self._comparison.replace_old_builds({culprit: runtime.build}, {culprit: runtime})
-        simulator = simulator.copy_with_protocol(form.simulator.protocol)
-
-        def is_repeated() -> bool:
-            hit = form.find_hit(simulator, form.scenario)
-            return hit is not None and form.is_recorded_failure(hit)
-
-        conditions.invert_outcome(runtime.build, outcome.negate(), runtime.tables.comparison_switches)
-        try:
-            is_forced = is_repeated()
-            runtime.clear_switches()
-            return is_forced and not is_repeated()
-        except InputError:
-            return False
-        finally:
-            # These runs test no outcome.
-            runtime.clear_switches()
-            runtime.clear_counters()
 
     def _is_trigger(self, culprit: str, outcome: Outcome) -> bool:
         """Test whether the opposite of `outcome` removes the item, and the nodes still get past it."""

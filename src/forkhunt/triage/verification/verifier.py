@@ -32,8 +32,10 @@ class _Verification:
         self._evidence: list[FixEvidence] = []
         self._form_keys = [self._compute_form_key(index) for index in range(len(runner.forms))]
         self._inheritances = [
-            ChangeChecker(runner.comparison, roles, self._request.target).find_inheritance(key, self._request)
-            for key, roles in zip(self._form_keys, runner.roles, strict=True)
+            ChangeChecker(runner.comparison, form, roles, self._request.target).find_inheritance(
+                key, self._request
+            )
+            for key, form, roles in zip(self._form_keys, runner.forms, runner.roles, strict=True)
         ]
         self._keys = [item.key for item in self._inheritances]
         self._replay_count = self._variant_count = 0
