@@ -23,7 +23,12 @@ from forkhunt.model.identity import hash_keys
 from forkhunt.runtimes.analysis_cache import load_value
 from forkhunt.runtimes.debug_info.source_map import read_or_ignore
 from forkhunt.runtimes.debug_info.symbols import is_library_function
-from forkhunt.runtimes.function_differences import FunctionCode, FunctionDifference, compare_functions
+from forkhunt.runtimes.function_differences import (
+    UNNAMED_PREFIX,
+    FunctionCode,
+    FunctionDifference,
+    compare_functions,
+)
 from forkhunt.runtimes.native.data_objects import read_data_objects
 from forkhunt.runtimes.native.functions import FunctionTable
 from forkhunt.runtimes.source_digest import compute_source_digest
@@ -81,8 +86,12 @@ def _describe_file(path: str, content: bytes) -> list[FunctionCode]:
     return code or [_describe_words(path, content)]
 
 
+def _name_file(path: str) -> str:
+    return UNNAMED_PREFIX + _VERSION.sub("", path)
+
+
 def _describe_words(path: str, content: bytes) -> FunctionCode:
-    return FunctionCode("/" + _VERSION.sub("", path), list(map(zlib.crc32, _WORD.findall(content))))
+    return FunctionCode(_name_file(path), list(map(zlib.crc32, _WORD.findall(content))))
 
 
 def _describe_archive(content: bytes) -> Iterator[FunctionCode]:
@@ -108,7 +117,7 @@ def _describe_executable(path: str, content: bytes, elf: Elf) -> Iterator[Functi
         tokens = describe_instructions(table.read_code(start, end), start, names, addresses)
         # No feature may span two functions, whose order can change.
         for _, group in groupby(tokens, lambda token: token == Mnemonic.RET):
-            yield FunctionCode("/" + _VERSION.sub("", path), list(group))
+            yield FunctionCode(_name_file(path), list(group))
     for symbol, words in read_data_objects(content, elf, addresses):
         if _is_compared(symbol):
             yield FunctionCode(symbol, words)

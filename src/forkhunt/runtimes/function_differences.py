@@ -16,6 +16,10 @@ from forkhunt.runtimes.window_hashes import hash_windows
 
 _FEATURE_LENGTH: Final = 4
 _HUNK_FEATURE_LENGTH: Final = 12
+# Among the hunks of more changed functions, a later release has mostly restored one by chance.
+_MAX_SPLIT_FUNCTION_COUNT: Final = 64
+# The name of code without symbols starts with this. It is always split into hunks.
+UNNAMED_PREFIX: Final = "/"
 
 
 class FunctionCode(NamedTuple):
@@ -29,7 +33,7 @@ class FunctionCode(NamedTuple):
 class FunctionDifference(NamedTuple):
     """The sorted features that only the old function has, and those that only the new one has.
 
-    `lost` has the features of all `hunks`, and those of the addresses that have moved.
+    `lost` has the features of all hunks, stored or not, and those of the addresses that have moved.
     """
 
     removed: tuple[int, ...]
@@ -88,7 +92,9 @@ def _find_address_shifts(old: Mapping[str, _Function], new: Mapping[str, _Functi
     return {shift for shift, count in Counter(right - left for left, right in pairs).items() if count > 1}
 
 
-def _compare_function(old: _Function, new: _Function, shifts: Collection[int]) -> FunctionDifference:
+def _compare_function(
+    old: _Function, new: _Function, shifts: Collection[int], *, is_split: bool
+) -> FunctionDifference:
     old_features, new_features = (_compute_features(item.bodies, _FEATURE_LENGTH) for item in (old, new))
     if old_features == new_features and old.bodies != new.bodies:
         # Only the order or the number of repetitions differs.
@@ -101,6 +107,7 @@ def _compare_function(old: _Function, new: _Function, shifts: Collection[int]) -
     hunks, kept = list(dict.fromkeys(_list_hunks(old.bodies, new.bodies))), set(new.literals)
     literals = {value: zlib.crc32(b"%d" % value) for value in sorted(set(old.literals) - kept)}
     lost = tuple(sorted(set(literals.values()).union(*hunks)))
+    hunks = hunks if is_split else []
     hunks += ((key,) for value, key in literals.items() if kept.isdisjoint(value + item for item in shifts))
     return FunctionDifference(removed, added, True, tuple(hunks), lost)
 
@@ -111,8 +118,14 @@ def compare_functions(
     """Return the functions that differ, by name."""
     old, new = map(_group_functions, (old_codes, new_codes))
     shifts, absent = _find_address_shifts(old, new), _Function([], [])
+    changed_count = sum(old[name].bodies != new[name].bodies for name in old.keys() & new.keys())
     return {
-        name: _compare_function(old.get(name, absent), new.get(name, absent), shifts)
+        name: _compare_function(
+            old.get(name, absent),
+            new.get(name, absent),
+            shifts,
+            is_split=changed_count <= _MAX_SPLIT_FUNCTION_COUNT or name.startswith(UNNAMED_PREFIX),
+        )
         for name in sorted(old.keys() | new.keys())
         if old.get(name) != new.get(name)
     }
