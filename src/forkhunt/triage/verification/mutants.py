@@ -125,16 +125,20 @@ class MutantChecker(ABC, Generic[Change]):
             expected = _summarize_run(control.run(form.scenario))
         except InputError:
             return []
-        changes = [change for group in groups for change in self._reduce_group(old, new, group, expected)]
-        return changes[: tuning.MAX_REVERSAL_COUNT]
+        count = max(1, tuning.MAX_REVERSAL_COUNT // len(groups))
+        parts = (self._reduce_group(old, new, group, expected, count) for group in groups)
+        return [change for part in parts for change in part][: tuning.MAX_REVERSAL_COUNT]
 
     def _reduce_group(
-        self, old: str, new: str, changes: Sequence[Change], expected: object
+        self, old: str, new: str, changes: Sequence[Change], expected: object, max_count: int
     ) -> Sequence[Change]:
-        """Return a part of `changes` that brings the bug back. Without any, a run is as `expected`."""
+        """Return a part of `changes` that brings the bug back, by at most `max_count` reversals.
+
+        Without any reversal, a run is as `expected`.
+        """
         decisive: Sequence[Change] = ()
         groups, form = [changes], self._form
-        for _ in range(tuning.MAX_REVERSAL_COUNT):
+        for _ in range(max_count):
             if not groups or self._budget.is_spent:
                 break
             group = groups.pop()

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from forkhunt.runtimes.interface import Runtime
 from forkhunt.runtimes.native.conditions import Condition, list_new_conditions, patch_build
+from forkhunt.triage import tuning
 from forkhunt.triage.verification.mutants import GuardChecker, Variant
 
 
@@ -12,9 +13,11 @@ class NativeGuardChecker(GuardChecker[Condition]):
 
     def _list_groups(self, old: str, new: str) -> list[Sequence[Condition]]:
         old_build, build = self._get_builds(old, new)
-        return (
-            [list_new_conditions(old_build, build)] if old_build.runtime == build.runtime == "native" else []
-        )
+        if not old_build.runtime == build.runtime == "native":
+            return []
+        # The inversions of two adjacent conditions can cancel.
+        conditions, count = list_new_conditions(old_build, build), tuning.MAX_GUARD_GROUP_COUNT
+        return [conditions[index::count] for index in range(count)]
 
     def _revert_changes(self, name: str, changes: Sequence[Condition]) -> Variant:
         return self._load_patched_build(name, {change.offset: change.inverted for change in changes})
