@@ -320,6 +320,7 @@ Entries describe the project as it was on their date.
 | 2027-01-09 | [`query` rounded JSON numbers](bugs/rounded-json-numbers.md) |
 | 2027-01-09 | [`round-total-4096` was `clean`: a miss, and no dropped observation](bugs/missed-round-total.md) |
 | 2027-01-10 | ["No majority in 2 s" in tests of restores](bugs/collections-stalled-test-clusters.md) |
+| 2027-01-10 | [A bug that stayed behind a new condition read `fixed`](bugs/partial-fix-behind-a-new-condition.md) |
 | 2027-01-10 | [A busy loop and the depth of a recursion depended on the host](bugs/limits-of-the-host.md) |
 | 2027-01-10 | [A condition that only a shadow reached held a true fix](bugs/condition-that-only-a-shadow-reached.md) |
 | 2027-01-10 | [A daemon that contradicted itself was blamed on every build](bugs/contradiction-blamed-on-every-build.md) |
@@ -335,6 +336,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A real fork without faults was blamed on the description](bugs/real-fork-blamed-on-the-description.md) |
 | 2027-01-10 | [A rejected background request ended its node](bugs/failed-background-requests.md) |
 | 2027-01-10 | [A report lost its simulator version in the test of its fix](bugs/simulator-version-of-a-report.md) |
+| 2027-01-10 | [A report was minimized into a lag of the protocol](bugs/report-minimized-into-a-lag-of-the-protocol.md) |
 | 2027-01-10 | [A result was dropped if a restore had lost its set of builds](bugs/result-of-a-lost-build-set.md) |
 | 2027-01-10 | [A run with over 32 MiB of inputs had no recording](bugs/recordings-over-32-mib.md) |
 | 2027-01-10 | [A slow start-up removed every fault](bugs/faults-lost-to-start-up.md) |

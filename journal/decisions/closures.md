@@ -65,6 +65,21 @@ The first run on etcd got 3 of 14 wrong: `go.etcd.io/...` matched the pattern fo
 A closure can come after the test of a later release. So a test also gets the changes that are still open, and reports those that its builds contain as
 `equivalent_keys`.
 
+### Smaller fixes, and reverts
+
+Four kinds of fix escaped that comparison, and one later release of 50 needed a second decision.
+
+| Case | Change | Limit |
+|---|---|---|
+| A stripped executable was one function, in which any edit outweighed the fix. With one exported symbol, the rest was not compared at all. | Each *hunk*, a contiguous piece of old code, is stored by its runs of 12 instructions. One that is back refutes. | The 1,024 smallest |
+| A small fix beside a larger edit of the same function, which no list had | The same | With hunks in every function, 4 of 7 descendants of NATS 2.10.20 to 2.10.23 were refuted, each by one or two hunks. So named functions are split only if at most 64 have changed. |
+| A WebAssembly constant above 8,191 | Addresses move together. A literal counts unless it moved by the same amount as two others. | Two constants that change by one amount |
+| A fix in data | A native object with a symbol is compared as a function, without its pointers. Go's numbered objects, such as `..gobytes.7`, refuted descendants, and are left out. | Data without a symbol. That of WebAssembly builds has line numbers and tables, which any edit changes. |
+| The revert of an unrelated edit | A function that neither the culprit nor the successor executes in the minimized run holds no fix, and is ignored. | WebAssembly only. A revert on the path of that run still looks like a branch. |
+
+Locations of lower confidence were not used for reverts: a branch with an edit there would inherit. The rule for a location of high confidence has that
+flaw too, and stays, since without it any revert on the bug's path costs a decision.
+
 ## One lifecycle
 
 Findings had a `RecheckTask`, and reports a chunk of a rerun series whose reasons were found again by parsing task ids. Now each minimized

@@ -32,6 +32,8 @@ pytestmark = pytest.mark.slow
 
 # ruff: noqa: F811
 
+REVERT_ON_THE_PATH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can have been the fix")
+
 
 def test_closure_covers_later_releases_but_not_the_return_of_the_bug(load_builds, rebuild_client):
     old = load_builds("parent-id-reward")
@@ -159,10 +161,8 @@ def test_release_may_revert_an_edit_beside_the_located_fix(load_builds):
     assert not branch.is_fixed and not set(branch.fix.keys) <= set(closed.fix.keys)
 
 
-@pytest.mark.parametrize(("proposer", "is_inherited"), [(0, True), (1, False)], ids=["idle", "executed"])
-def test_release_may_revert_an_edit_that_the_run_of_the_bug_does_not_execute(
-    load_builds, proposer, is_inherited
-):
+@pytest.mark.parametrize("proposer", [0, pytest.param(1, marks=REVERT_ON_THE_PATH)], ids=["idle", "executed"])
+def test_release_may_revert_an_edit_that_the_run_of_the_bug_does_not_execute(load_builds, proposer):
     """The finding has no location, and the edit is in the function with which a node proposes."""
     genesis = NerovaGenesis(proposers=tuple(ProposerChoice(height, 0, (proposer,)) for height in (1, 2, 3)))
     scenario = structs.replace(
@@ -174,7 +174,7 @@ def test_release_may_revert_an_edit_that_the_run_of_the_bug_does_not_execute(
     )
     closed = verify_scenario(load_builds("rare-credit"), load_builds("later-timestamp"), scenario)
     assert closed.is_fixed
-    assert (closed.verify_later_release(load_builds()).evidence == ["accepted"]) == is_inherited
+    assert closed.verify_later_release(load_builds()).evidence == ["accepted"]
     branch = closed.verify_later_release(load_builds("rare-credit", "later-timestamp"))
     assert not branch.is_fixed and not set(branch.fix.keys) & set(closed.fix.keys)
 

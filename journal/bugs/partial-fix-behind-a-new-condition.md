@@ -1,0 +1,29 @@
+# A bug that stayed behind a new condition read `fixed`
+
+Date: 2027-01-10
+
+## Symptom
+
+- A daemon fixed a bug of every run, and kept it for one clock, which it neither stored nor sent. This had a strict expected failure.
+- An independent tester narrowed `amount == 4099` by `&& X`, for three rare X. All three releases read `fixed` at e00db23f.
+
+## Cause
+
+The checks of code looked only at what the old build had: its comparisons and its constants. In the daemon, the compiler had folded the rare bug into the
+constant one, so the old file had no trace of it. In the others, the replay took the old comparison, and nothing asked about the new one.
+
+## Fix
+
+A *guard* is a new condition whose inversion makes the successor repeat the old failure. Its other result must then alter a run. A true fix that adds a
+check has such a condition too, and any ordinary run tests it at once. This has the shape of the check of constants, so both are now a `MutantChecker`.
+
+| Question | Choice | What failed |
+|---|---|---|
+| What counts as the old failure? | The recorded values, or the same faulty step. For a stall, the same trace. | Not tried: the symptom alone, which nearly any inverted condition gives. |
+| When is a guard tested? | When forcing it alters a run | The first version counted any run that took the other result. Without a branch, `a == 4099 & height > 25` takes it for other amounts. |
+| How are native conditions inverted? | By one bit of a jcc, setcc or cmovcc, in at most 16 groups of distant conditions | Halving one group, as for constants: the inversions of `a` and `b` in `a && b` cancelled, and the release passed. |
+
+## What still passes
+
+A bug behind two new conditions that are both false in the replay, or behind arithmetic without a comparison. In a native build with over 16 new conditions,
+another one of the same group can hide the guard.
