@@ -252,7 +252,8 @@ def test_url_is_a_build_an_archive_or_an_image(load, image, tmp_path):
     ("response", "message"),
     [
         ((200, {}, b"\0asm other"), r"its SHA-256 is \w+, expected \w+"),
-        ((200, {}, bytes(101)), "it exceeds the limit of 100 bytes"),
+        ((200, {"Content-Length": "unknown"}, bytes(101)), "it exceeds the limit of 100 bytes"),
+        ((200, {"Content-Length": "101"}, b""), "it exceeds the limit of 100 bytes"),
         ((404, {}, b""), "status 404"),
         ((302, {"Location": "file:///etc/hostname"}, b""), "status 302"),
     ],

@@ -56,7 +56,7 @@ def hide_secrets(url: str) -> str:
     return f"{parts.scheme}://{parts.netloc.rpartition('@')[2]}{parts.path}"
 
 
-def _open_url(url: str, headers: Mapping[str, str]) -> IO[bytes]:
+def _open_url(url: str, headers: Mapping[str, str]) -> http.client.HTTPResponse:
     # The default opener would follow a redirect to FTP.
     opener = urllib.request.OpenerDirector()
     for name in "Proxy", "Unknown", "HTTP", "HTTPS", "HTTPDefaultError", "HTTPRedirect":
@@ -67,7 +67,7 @@ def _open_url(url: str, headers: Mapping[str, str]) -> IO[bytes]:
         # A registry redirects to its object store, which must not get the credentials.
         for name, value in headers.items():
             request.add_unredirected_header(name, value)
-        response: IO[bytes] = opener.open(request, timeout=_TIMEOUT_S)
+        response: http.client.HTTPResponse = opener.open(request, timeout=_TIMEOUT_S)
     except urllib.error.HTTPError as error:
         with error:
             challenge = error.headers.get("WWW-Authenticate", "") if error.code == 401 else ""
@@ -87,10 +87,13 @@ def _read_chunk(url: str, response: IO[bytes]) -> bytes:
 def download_file(url: str, sha256: str, path: Path, max_size: int, headers: Mapping[str, str] = {}) -> None:
     """Write the content of `url` to `path`. Raise InputError unless it has `sha256`, within `max_size`."""
     digest, size = hashlib.sha256(), 0
+    size_error = _DownloadError(url, f"it exceeds the limit of {max_size} bytes")
     with _open_url(url, headers) as response, path.open("wb") as file:
+        if (response.length or 0) > max_size:
+            raise size_error
         while chunk := _read_chunk(url, response):
             if (size := size + len(chunk)) > max_size:
-                raise _DownloadError(url, f"it exceeds the limit of {max_size} bytes")
+                raise size_error
             digest.update(chunk)
             file.write(chunk)
     if digest.hexdigest() != sha256:
