@@ -2,7 +2,7 @@
 
 Usage: python benchmarks/commands.py [GROUP]... [--repeats 3] [--findings 100000] [--build-mb 500]
 
-The groups are start, local, fixing, large-fixing, large-build, cluster, large-cluster and cold.
+The groups are start, local, fixing, large-fixing, large-build, checks, cluster, large-cluster and cold.
 Commands that change state run once. Peak memory is that of the command's largest process.
 The last column is the longest time without a line on stderr, which is not a terminal.
 """
@@ -45,6 +45,7 @@ from forkhunt.runtimes.wasm.binary import encode_sized
 
 BUG = "lock-round-zero"
 WITNESS = CLIENTS_DIRECTORY / "bugs" / BUG / "witness.toml"
+FREQUENT_PATCH = Path(__file__).parent / "patches" / "frequent.patch"
 REQUEST_COUNT = 50
 EXIT_BLOCKED, EXIT_BAD_INPUT = 1, 2
 
@@ -140,6 +141,19 @@ class Benchmark:
                 if build.digest == digest:
                     build.path.unlink()
             shutil.rmtree(directory)
+
+    def measure_checks(self) -> None:
+        """Checks of the Go client against a clean base. Each starts and stops the cluster of that base."""
+        directory = self.directory / "checks"
+        clean, options = build_clients(directory / "clean"), ("--data-dir", directory / "data", "--jobs", 2)
+        run_forkhunt("run", clean.campaign_path, *options, "--scenarios", 100)
+        options += "--base", clean.campaign_path, "--budget", "10s", "--fail-fast"
+        for label, size in ("a rebuilt client", 100), ("a large build", self.arguments.build_mb * 10**6):
+            append_debug_section(path := Path(shutil.copy(clean.builds["go"].path, directory / "go")), size)
+            time_once(f"check, {label}", "check", *options, "--build", f"go={path}")
+        faulty = build_clients(directory / "faulty", patches=[FREQUENT_PATCH]).builds["c"].path
+        run = run_forkhunt("check", *options, "--build", f"c={faulty}", exit_code=EXIT_BLOCKED)
+        print_runs("check, a frequent bug", [run])
 
     def measure_cold(self) -> None:
         variables = {"FORKHUNT_CACHE_DIR": str(self.directory / "cold")}
@@ -399,6 +413,7 @@ def main() -> None:
             WIDE_BUG, *write_wide_hit(benchmark.directory)
         ),
         "large-build": Benchmark.measure_large_build,
+        "checks": Benchmark.measure_checks,
         "cluster": lambda benchmark: benchmark.measure_cluster(10),
         "large-cluster": lambda benchmark: benchmark.measure_cluster(arguments.findings),
         "cold": Benchmark.measure_cold,

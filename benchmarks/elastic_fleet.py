@@ -1,6 +1,6 @@
-"""Checks beside a release campaign, and mass pre-emption, on the fleet of `cluster_fleet.py`.
+"""Checks beside a release campaign, overload and mass pre-emption, on the fleet of `cluster_fleet.py`.
 
-Usage: python benchmarks/elastic_fleet.py [--steps checks preemption] [--hours 72] [--checks 182500]
+Usage: python benchmarks/elastic_fleet.py [--steps checks overload preemption] [--hours 72] [--checks 182500]
 
 Unlike there, a simulated worker takes `--compile-seconds` for each new set of builds.
 """
@@ -39,7 +39,7 @@ from forkhunt.cluster.transport.certificates import issue_certificate
 from forkhunt.model.build import Build
 from forkhunt.model.errors import UnavailableError
 
-STEPS = ("checks", "preemption")
+STEPS = ("checks", "overload", "preemption")
 # The first group survives the pre-emption.
 GROUP_COUNT = 5
 # By identity: its share of the checks.
@@ -51,6 +51,7 @@ BUGGY_DIGESTS = {hashlib.sha256(content).hexdigest() for content in BUGGY_COMMIT
 QUERY_INTERVAL_S = 0.05
 TARGET_BUSY_SHARE = 0.9
 MAX_RECOVERY_S = 300
+THROTTLE_PERIOD_S = 0.2
 
 
 class CompilingAgent(fleet_agents.SimulatedAgent):
@@ -216,6 +217,23 @@ def format_recovery(shares: list[float]) -> str:
     return f"{TARGET_BUSY_SHARE:.0%} busy {recovery}; lowest {min(shares):.0%}; every 5 s: {samples}"
 
 
+def measure_overload(local: LocalCluster, arguments: argparse.Namespace) -> None:
+    """For twice `--seconds`, the coordinators run only for `--overload-share` of the time."""
+    directory, indexes = local.cluster.directory, set(range(arguments.agents))
+    process_ids, started_at = list(map(local.get_process_id, local.get_nodes()[3:6])), time.monotonic()
+    phases = (signal.SIGSTOP, 1 - arguments.overload_share), (signal.SIGCONT, arguments.overload_share)
+    while time.monotonic() < started_at + 2 * arguments.seconds:
+        for number, share in phases:
+            for process_id in process_ids:
+                os.kill(process_id, number)
+            time.sleep(share * THROTTLE_PERIOD_S)
+    ended_at, shares = time.monotonic(), list_busy_shares(directory, indexes, started_at, arguments.executors)
+    print(f"in the overload: {format_recovery(shares)}")
+    print(f"after it: {format_recovery(wait_until_busy(directory, indexes, ended_at, arguments))}")
+    kinds = Counter(part.kind for part in fleet_agents.read_parts(directory) if part.start > started_at)
+    print(f"repeated parts since its start: {kinds['repeated'] / kinds.total():.1%}")
+
+
 def measure_preemption(
     local: LocalCluster,
     groups: list[multiprocessing.Process],
@@ -262,6 +280,9 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace, stack: ExitSta
     for node in local.get_nodes()[3:6]:
         resident_pages = int(Path(f"/proc/{local.get_process_id(node)}/statm").read_text().split()[1])
         print(f"{node.name}: {resident_pages * os.sysconf('SC_PAGESIZE') >> 20} MiB")
+    if "overload" in arguments.steps:
+        with GateLoad(client, campaign):
+            measure_overload(local, arguments)
     if "preemption" in arguments.steps:
         with GateLoad(client, campaign):
             measure_preemption(local, groups, builds, arguments, stack)
@@ -276,6 +297,7 @@ if __name__ == "__main__":
     parser.add_argument("--compile-seconds", type=float, default=20)
     parser.add_argument("--transfer-seconds", type=float, default=0, help="add this to each download")
     parser.add_argument("--seconds", type=float, default=30, help="until the pre-empted workers return")
+    parser.add_argument("--overload-share", type=float, default=0.2, help="of a core, for each coordinator")
     parser.add_argument("--first-port", type=int, help="of the six servers; by default free ones")
     parser.add_argument("--no-peers", action="store_true", help="no agent serves builds")
     parser.add_argument("--directory", type=Path, help="for the cluster; by default a temporary one")
