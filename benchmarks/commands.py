@@ -146,8 +146,9 @@ class Benchmark:
         """Checks of the Go client against a clean base. Each starts and stops the cluster of that base."""
         directory = self.directory / "checks"
         clean, options = build_clients(directory / "clean"), ("--data-dir", directory / "data", "--jobs", 2)
-        run_forkhunt("run", clean.campaign_path, *options, "--scenarios", 100)
-        options += "--base", clean.campaign_path, "--budget", "10s", "--fail-fast"
+        run = run_forkhunt("run", clean.campaign_path, *options, "--scenarios", 100, "--json")
+        base = msgspec.json.decode(run.stdout)["campaign"]
+        options += "--base", base, "--budget", "10s", "--fail-fast"
         for label, size in ("a rebuilt client", 100), ("a large build", self.arguments.build_mb * 10**6):
             append_debug_section(path := Path(shutil.copy(clean.builds["go"].path, directory / "go")), size)
             time_once(f"check, {label}", "check", *options, "--build", f"go={path}")
