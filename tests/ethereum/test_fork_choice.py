@@ -72,6 +72,13 @@ def test_a_wrong_head_or_checkpoint_is_described(store, problem):
     assert check_store(store) == problem
 
 
+def test_only_a_node_that_has_started_from_the_genesis_must_have_its_block():
+    store = create_store(2, b"x", {})._replace(weights={b"x": 0})
+    assert check_store(store) == "it lacks the genesis block 0x67, so it has loaded another state"
+    assert check_store(store._replace(start_slot=1)) == ""
+    assert check_store(store._replace(finalized=Checkpoint(1, b"x"))) == ""
+
+
 def test_a_checkpoint_can_come_from_a_pruned_block():
     assert check_store(create_store(24, b"b", {"b": 5}, justified_epoch=2), [b"c"]) == ""
 

@@ -103,10 +103,19 @@ class StoreChecker:
         checker = self._weight_checker
         return checker.check_weights(store) if checker and self._steady_count >= _MIN_STEADY_COUNT else ""
 
+    def _check_genesis(self, store: Store) -> str:
+        """The specification can judge no block that descends from another genesis."""
+        if store.start_slot or store.finalized.epoch or not self._blocks.keys().isdisjoint(store.weights):
+            return ""
+        genesis_root = min(self._blocks, key=lambda root: self._blocks[root].slot)
+        return f"it lacks the genesis block 0x{genesis_root.hex()}, so it has loaded another state"
+
     def check_store(self, store: Store) -> str:
         """Return what is wrong with the node's next `store`, or ""."""
-        if not store.weights or not store.weights.keys() <= self._blocks.keys():
+        if not store.weights:
             return ""
+        if not store.weights.keys() <= self._blocks.keys():
+            return self._check_genesis(store)
         self._add_store(store)
         return self._check_checkpoints(store) or self._check_head(store) or self._check_weights(store)
 
