@@ -363,6 +363,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The fix of a bug behind a slow step was never accepted](bugs/fix-behind-a-slow-step.md) |
 | 2027-01-10 | [The fleet benchmark crashed, and hid the cost of age](bugs/fleet-benchmark-hid-the-age.md) |
 | 2027-01-10 | [The history check took an inherited fix for a stale `clean`](bugs/checker-lacked-inherited-fixes.md) |
+| 2027-01-10 | [The history check waited for a pruned build](bugs/history-check-waited-for-a-pruned-build.md) |
 | 2027-01-10 | [The marker hid lost writes, and missing keys invented them](bugs/marker-hid-lost-writes.md) |
 | 2027-01-10 | [The regression set dropped hits that no experiment had explained](bugs/dropped-untested-hits.md) |
 | 2027-01-10 | [The search around earlier items took 23% of a campaign](bugs/share-of-earlier-items.md) |

@@ -223,7 +223,7 @@ class FaultInjector:
         self._load.client.query_gate(coordinator, campaign)
         cluster.start_nodes([intact])
         self._recorder.record_event(self._inspector.inspect_when_ready(cluster.nodes[damaged]))
-        wait_until_repaired(cluster.config, damaged)
+        wait_until_repaired(cluster.config, damaged, self._load.freeable_digests)
         self._recorder.record_event(Repair(damaged, start, get_time()))
         return [damaged, intact, lagging, coordinator]
 
@@ -249,7 +249,7 @@ class FaultInjector:
             f"{coordinator} answers",
         )
         cluster.start_nodes([intact])
-        wait_until_repaired(cluster.config, damaged)
+        wait_until_repaired(cluster.config, damaged, self._load.freeable_digests)
         self._recorder.record_event(Repair(damaged, start, get_time()))
         return [damaged, intact, lagging, *COORDINATORS]
 

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -59,24 +59,30 @@ def wait_until_healthy(cluster: Cluster) -> None:
     wait_until(lambda: is_healthy(cluster), "all servers are ready")
 
 
-def wait_until_repaired(cluster: Cluster, name: str) -> None:
+def wait_until_repaired(cluster: Cluster, name: str, freeable_digests: Set[str] = frozenset()) -> None:
     """Return once storage node `name` is ready, with all that its peers held when they were ready.
 
     A peer that is still starting can list a stream that is only a flipped bit in a key, and then drop it.
+    The node may lack one of `freeable_digests` only if the peer has pruned that build too.
     """
-    peers = [
-        wait_until(
+    peers = {
+        peer: wait_until(
             lambda peer=peer: (reply := inspect_storage(cluster, peer)).is_ready and reply, f"{peer} is ready"
         )
         for peer in STORAGE_NODES
         if peer != name
-    ]
+    }
+
+    def has_builds(reply: PullReply, peer: str) -> bool:
+        missing = set(peers[peer].builds).difference(reply.builds)
+        return not missing or (
+            missing <= freeable_digests and missing.isdisjoint(inspect_storage(cluster, peer).builds)
+        )
 
     def is_repaired() -> bool:
         reply = inspect_storage(cluster, name)
         return reply.is_ready and all(
-            covers_lengths(reply.lengths, peer.lengths) and set(peer.builds) <= set(reply.builds)
-            for peer in peers
+            covers_lengths(reply.lengths, peers[peer].lengths) and has_builds(reply, peer) for peer in peers
         )
 
     wait_until(is_repaired, f"{name} is repaired")
