@@ -88,7 +88,8 @@ class MemoryCluster:
     def start_campaign(self, spec: api.CampaignSpec) -> str:
         ids, sequence_number = (spec.get_id(), spec.build_set.get_id()), len(self.state.campaigns) + 1
         replays = create_release_tasks(self.state, spec.build_set)
-        clean_keys = gate.list_clean_keys(self.state, spec.build_set.protocol)
+        # They cost a verdict for each active release, and no hit is skipped before a waiver.
+        clean_keys = gate.list_clean_keys(self.state, spec.build_set.protocol) if self.state.waivers else ()
         skipped_hits = list_skipped_hits(self.state, spec.build_set, clean_keys)
         fields = {"tasks": replays, "clean_keys": clean_keys, "skipped_hits": skipped_hits}
         self.save_record(
