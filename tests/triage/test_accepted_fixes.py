@@ -187,3 +187,18 @@ def test_branch_with_only_an_edit_of_the_located_function_inherits_nothing(load_
     closed = verify_scenario(old, load_builds("later-timestamp"), cause=cause)
     branch = closed.verify_later_release(load_builds("parent-id-reward", "later-timestamp"))
     assert not set(branch.fix.keys) & set(closed.fix.keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither test knows the change of the other")
+def test_closure_covers_a_later_release_whose_test_ran_at_the_same_time(load_builds):
+    old, scenario = load_builds("rare-credit"), create_transfer_scenario(9173)
+    first, later = (verify_scenario(old, load_builds(*item), scenario) for item in ([], ["later-timestamp"]))
+    assert set(later.fix.keys) <= set(first.fix.keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a build's name declares its client")
+def test_rebuilds_of_the_faulty_client_under_other_names_are_no_fix(load_builds, rebuild_client):
+    old = load_builds("rare-credit")
+    new = {name: rebuild_client(old["c"], name[:1].encode()) for name in old}
+    cause = structs.replace(C_CAUSE, clients=tuple(sorted(old)), blame="undecided")
+    assert not verify_scenario(old, new, create_transfer_scenario(9173), cause).is_fixed

@@ -131,6 +131,12 @@ def test_partial_fix_that_adds_a_condition_is_no_fix(replay_release, monkeypatch
     assert result == (125, ["untested_guard"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no single inversion repeats the old failure")
+def test_bug_behind_two_new_conditions_is_no_fix(replay_release):
+    new = add_credit(f"{format_difference(NEW_AMOUNT)} == 0 && amount % 1000 > 400")
+    assert replay_release(add_credit("1"), new)[0] != 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no constant of the old build is paired")
 def test_other_hash_function_without_a_comparison_is_no_fix(replay_release):
     difference = f"(amount * amount + (amount >> 3) - {NEW_AMOUNT**2 + (NEW_AMOUNT >> 3)}ull)"
