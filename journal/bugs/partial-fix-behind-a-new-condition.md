@@ -27,3 +27,7 @@ check has such a condition too, and any ordinary run tests it at once. This has 
 
 A bug behind two new conditions that are both false in the replay, or behind arithmetic without a comparison. In a native build with over 16 new conditions,
 another one of the same group can hide the guard.
+
+The tester's rerun at 668ab439 held all six bugs behind an added condition, and passed both true fixes. One kept bug still passed: `amount == 4099`, moved from
+transfers to bonds. The comparison is paired with the old one, so a passing run must have taken it without any effect. Requiring an effect of every trigger
+was not built: a true fix can make a trigger irrelevant, as a deleted faulty branch does for the checks that led to it.

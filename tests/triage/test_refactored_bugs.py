@@ -142,3 +142,9 @@ def test_other_hash_function_without_a_comparison_is_no_fix(replay_release):
     difference = f"(amount * amount + (amount >> 3) - {NEW_AMOUNT**2 + (NEW_AMOUNT >> 3)}ull)"
     new = add_credit(f"(({difference} >> 1) - 1) >> 63")
     assert replay_release(add_arithmetic(OLD_AMOUNT), new)[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trigger needs no effect to count as tested")
+def test_trigger_that_runs_take_without_an_effect_is_no_fix(replay_release):
+    new = add_credit(f"({format_difference(OLD_AMOUNT)} == 0) * (context->due_height >> 10)")
+    assert replay_release(add_comparison(OLD_AMOUNT), new, is_moved=False)[0] != 0
