@@ -7,6 +7,7 @@ import base64
 import lzma
 import re
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -16,6 +17,8 @@ from forkhunt.model import segment
 from forkhunt.model.violation import BLOCK_VALIDITY, NO_HEIGHT, REJECTED_BLOCK, LoggedStep, Violation
 from forkhunt.protocols.ethereum.evidence import read_evidence
 from forkhunt.protocols.ethereum.validity import judge_run
+from forkhunt.triage.verification.exercise import ObservedRun
+from forkhunt.triage.verification.old_run import follows_old_run
 
 pytestmark = pytest.mark.slow
 
@@ -92,6 +95,21 @@ def test_a_client_that_accepts_an_invalid_block_is_named_and_the_one_that_reject
     assert (violation.rule, violation.client, violation.other_suspects) == (BLOCK_VALIDITY, "lodestar", ())
     assert "of slot 16, which the specification rejects" in violation.detail
     assert violation.detail.endswith("balances[0] is 32000607610 instead of 32000607609")
+
+
+@pytest.mark.parametrize(("offset_ms", "expected"), [(-1, False), (0, True)])
+def test_a_fix_must_repeat_the_old_run_only_until_the_parent_of_the_invalid_block(offset_ms, expected):
+    """The sidecar logs a block after the node has sent it, so a fix differs before the violation."""
+    log = RecordedLog(read_lines("reward-bug-proposes"))
+    [violation] = judge_blocks(log, [])
+    *_, parent, block = (item.step for item, _ in judge_run(log).acceptances if item.step.node == 1)
+    assert parent.time_ms < block.time_ms == violation.time_ms
+    scenario, result = SimpleNamespace(rules=()), SimpleNamespace(events=())
+    old, new = (
+        ObservedRun(scenario, result, {(1, 1): {b"value": 0}}, {(parent.time_ms + offset_ms, 1, checksum)})
+        for checksum in (1, 2)
+    )
+    assert follows_old_run(violation, None, old, None, new) == expected
 
 
 def test_a_byzantine_node_can_accept_an_invalid_block():

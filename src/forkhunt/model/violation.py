@@ -50,6 +50,8 @@ class Violation(Struct, frozen=True):
     vote_type: str = ""
     # An output of this step has a quorum only with a vote that the node never sent, so that vote was assumed.
     needs_unsent_vote: bool = False
+    # If a node logs its fault only later, the time from which that fault can have changed its outputs.
+    onset_ms: int | None = None
 
     def get_key(self) -> tuple[str, str]:
         """Return the part that most hits of one bug share."""

@@ -40,6 +40,11 @@ class JudgedRun:
                 if not verdict.error:
                     self.states[verdict.root] = verdict.state
 
+    def find_onset(self, node: int, verdict: Verdict) -> int | None:
+        """Return when `node` logged the parent of that block. Any later state or block can be wrong."""
+        steps = (item.step for item, other in self.acceptances if other.root == verdict.block.parent_root)
+        return next((step.time_ms for step in steps if step.node == node), None)
+
     def _compare_state(self, state: State, verdict: Verdict) -> str:
         """Return how `state` differs from the expected one, if it is next to the block of `verdict`."""
         block, header = verdict.block, state.latest_block_header
@@ -104,6 +109,7 @@ def _list_wrong_acceptances(log: StepLog, run: JudgedRun) -> Iterator[Violation]
                     f"specification rejects: {verdict.error}{run.explain_state(step.client, verdict)}"
                 ),
                 other_suspects=log.list_earlier_clients(step.step_index),
+                onset_ms=run.find_onset(step.node, verdict),
             )
 
 
@@ -128,6 +134,7 @@ def _judge_rejection(log: StepLog, run: JudgedRun, rejection: Violation) -> Viol
             + run.explain_state(rejection.client, verdicts[0])
         ),
         other_suspects=log.list_earlier_clients(rejection.step_index),
+        onset_ms=run.find_onset(rejection.node, verdicts[0]),
     )
 
 

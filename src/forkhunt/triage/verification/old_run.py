@@ -7,6 +7,7 @@ from msgspec import structs
 
 from forkhunt.model.events import CHECK_PREFIX
 from forkhunt.model.scenario import Crash
+from forkhunt.model.violation import Violation
 from forkhunt.simulator.run import NEVER
 from forkhunt.simulator.simulator import Simulator
 from forkhunt.triage.detection.reports import ReportEvidence
@@ -31,6 +32,8 @@ def _find_end(evidence: ReportEvidence | None, old: ObservedRun) -> tuple[int, i
         # A node that restarts can contradict itself before it disagrees with the others.
         height = min(height for height, times_ms in old_times.items() if len(times_ms) > 1)
         return sorted(old_times[height].values())[1], height
+    if isinstance(evidence, Violation) and evidence.onset_ms is not None:
+        return min(evidence.onset_ms, evidence.time_ms), None
     last_ms = max((time_ms for times_ms in old_times.values() for time_ms in times_ms.values()), default=0)
     return getattr(evidence, "time_ms", last_ms + 1), None
 
