@@ -118,6 +118,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Starting six daemons that the simulator had never run](checks/six-unseen-daemons.md) |
 | 2027-01-10 | [The history checker's rule for inherited fixes is right, but less strict in two cases](checks/tester-history-checker.md) |
 | 2027-01-10 | [Three unseen bug sets: Ethereum, real daemons and F](checks/unseen-bug-sets.md) |
+| 2027-01-10 | [Trial of the manual in three roles](checks/tester-manual.md) |
 
 ## Bugs
 
