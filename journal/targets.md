@@ -95,7 +95,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | An exported test fails on the faulty build, and passes on the correct one | For 10 of 10 seeded bugs | See [the decision](decisions/from-an-image-to-a-debugger.md) | `forkhunt regression-test export`, then `run` |
 | A tester goes from two images to `blocked`, the commit, a breakpoint, a regression test and `clean`, with only the docs | Yes. The one bug gave five findings, and four of them needed a closure after the exact fix ([the check](checks/tester-manual.md)). | e00db23f | The commands of the manual, on raftkv |
 | From a bundle to the commit among 30, in at most 5 minutes | raftkv, on 4 shared cores: 194 s for a bug in one variant of ten, of which 17 s compiled ([the check](checks/tester-manual.md)). Another bug took 60 s ([the earlier check](checks/tester-workflow.md)). | e00db23f, d5a97a72 | `forkhunt bisect` |
-| The manual's commands work as written | **The installation for a deployment failed,** and is fixed. The others that were run worked. [The check](checks/tester-manual.md#the-other-pages) lists those that were skipped. | e00db23f, 6bd3bce7 | The commands of the manual |
+| The manual's commands work as written | **The installation for a deployment failed,** and is fixed. Step 5 of the daemon guide ended `incomplete` where it promised `clean`, and is corrected. The others that were run worked. [The check](checks/tester-manual.md#the-other-pages) lists those that were skipped. | e00db23f, 6bd3bce7 | The commands of the manual |
 | Progress within 5 s, and times on a small and a large input | A line every 3 s in the first minute, and later after 5% of the elapsed time. `findings list --json` of 100,000 findings was silent for 6.4 s, and was not measured after its fix. `check` took 20 s for a budget of 10 s at e00db23f, and was **not timed on a large input** on one machine ([the decision](decisions/progress.md)) | 65ef9feb to 79f3893a | `python benchmarks/commands.py` |
 | Webhooks deliver at least once across a failover | Yes, with the scheduler and the sender killed during a delivery, in 10 of 10 runs | f77fe918 | `pytest tests/cluster/test_webhooks.py` |
 | What `clean` is worth does not slow the gate | 0.1 ms of CPU for a query with 60,000 changed functions, after 204 ms for the first. No p99 was measured under a fleet's load. | f7e238a2 | [The decision](decisions/worth-of-a-verdict.md) |

@@ -74,7 +74,8 @@ A wrong guess: the closure after `run` first looked like a fault of the command.
 ## The other pages
 
 The commands of the README, scenarios.md, nerova.md, simulator.md, stalls.md, raft.md, adding-a-client.md, adding-a-protocol.md, daemon-operations.md and commands.md worked.
-Where a page shows a trace digest, the run had it. Steps 1 to 3 of daemons.md did too. The campaign of tendermint.md ran for 5 s instead of 2 minutes, and was `clean`.
+Where a page shows a trace digest, the run had it. Steps 1 to 3 of daemons.md worked too. Its step 5 promised `clean`, and ended `incomplete` with the known snapshot loop of hashicorp/raft. The guide now says so.
+The campaign of tendermint.md ran for 5 s instead of 2 minutes, and was `clean`.
 
 These were skipped for their cost: `make demo`, `make test`, all of benchmarks.md and performance.md, `fleet_timeline.py`, the campaigns of raft.md and bundled-daemons.md, the patched library of tendermint.md,
 steps 4 and 6 of daemons.md, and ethereum.md. Docker, Kubernetes, Slurm, `useradd` and `systemctl` were not run, and neither was the replacement of the certificate authority.
