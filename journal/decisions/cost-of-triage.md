@@ -62,8 +62,45 @@ samples found at least two of the bugs in the profile. It got its first 60 for t
 - The study estimated 220 s for brief analyses. A diagnosis costs about 1 s whether or not it matches, and the costliest hits, those of wrong arithmetic, seldom match before they are minimized.
 - Most of a small daemon's minimization is 70 or more runs that all count. Other seeds take a quarter of them, but they removed a rule in both forks of NATS, so they stay.
 
+## The second attempt
+
+**The passing traces are in the machine's cache** (`triage/causes/baseline_cache.py`). On the demo's builds, the first process takes 5.6 s and each later one 0.27 s.
+That is 170 s on 32 executors, or 2.4% of 2 core-hours. A trace had kept the inboxes of its whole run. With only its own, the 848 traces take 15 MB instead of 51, and
+2 MB compressed. A campaign on a warm cache no longer makes those runs, so it does not keep their divergences for later builds either. The counts of executed sites, 1 s for each
+executor, are still computed in each.
+
+The same comparison with 7df98ba, at larger budgets and with the loosened bound on samples:
+
+| Set, core-hours | Version | Saved | Findings | Triage |
+|---|---|---|---|---|
+| E, 1 | 7df98ba | 25, 23, 26 | 33, 31, 40 | 79, 87, 79% |
+| | c2064703, without the cache | 25, 26, 26 | 39, 34, 38 | 78, 78, 67% |
+| F, 2 | 7df98ba | 19, 19, 19 | 23, 24, 26 | 49, 40, 41% |
+| | 84f8ae80 | 19, 19, 19 | 23, 25, 26 | 32, 30, 29% |
+
+So the loss at 0.5 core-hours did not recur. In the two later trials of F, the duplicate test fell from 13 to 6% of the CPU, the minimization of reports from 5 to 3%, and
+confirmation from 4 to 3%. Analysis stayed at 18%.
+
+**A tighter cap on samples was rejected.** In the first 931 s of set E on three executors, samples took 278 s, and 43 of their 64 analyses ended at a known signature. But 8 of
+the 38 signatures came from a sample. On the hard set, 11 of the first 36 did. A cap that reaches 25% would postpone those beyond the end of the campaign.
+
+## The demo
+
+It took 1,184 task seconds at e00db23f, on three executors.
+
+| Part | Seconds | What could be saved |
+|---|---|---|
+| Reruns | 435 | The first campaign kept 4,519 scenarios, and each runs under three bindings and once with shadows. To take the run with shadows for the first binding would save a sixth. That was not built, because it changes the gate's evidence for 6% of the demo. |
+| The search, with its duplicate test | 329 | `lift` took 95 s of the first campaign's 270, since it now gets more while a wrong vote has no fork. |
+| Rechecks | 169 | 49 s were compilation, which a warm cache lacks. Half of the rest is the minimum search that a first `fixed` needs. |
+| Minimizing 43 reports | 132 | Three took 57 s. |
+| Analyses, confirmations and audits | 119 | |
+
+**The roofline.** That is 37 s on 32 cores if all of it ran in parallel, and the target is 55 s. But the steps wait for each other: the first analysis (up to 14 s), the last
+report's minimization (up to 20 s), one recheck alone (9 s), the other rechecks of findings (up to 16 s), and then the reruns (14 s, and up to 14 s for one batch). This chain alone
+exceeds the target. Fewer scenarios or bugs would shorten the demo, but make nothing faster.
+
 ## Not tried
 
-- Share the passing traces between the executors of a machine. They take 48 MB, and load in 0.05 s.
 - Confirm only the minimized form of a daemon whose original is much longer. That changes what a finding holds.
 - Merge the findings of a bug without an exact intervention. One such bug of set E had five signatures, and another had five as well.

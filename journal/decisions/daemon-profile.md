@@ -33,3 +33,14 @@ lines. Boots took 15% of a run on 4 nodes, and 5% on 16.
 
 No faster supervisor can therefore reach a factor of 3 for CometBFT. That needs the daemon to execute less: fewer log lines,
 and no second execution of the steps that two scenarios share.
+
+## The search, with all its stages
+
+A unit of etcd 3.7.0 at e32d3e75, replayed under `perf`: the supervisor had 50% in user mode and 13% in the kernel, and the daemon 24% and 13%. A free supervisor would thus give a
+factor of 2.7 at most, on top of the 1.55 so far. No function of the dispatch has more than 5% of Python's time, so that gain needs all handlers of frequent calls compiled, with the scheduler. That was not tried.
+
+The one peak was the survey of the `threads` stage, with 24% of Python's time in that unit. Half of it reads the function table, once for each process. The other half hooks every function, in every node.
+The list of those functions is now made once for each build, which takes a node's share from 0.12 to 0.045 s. That is about 2% of the unit, and three alternating replays
+could not show it: 0.80 to 0.86 core-seconds for each run before, and 0.77 to 0.99 after, at a load of 200.
+
+`py-spy` misleads on a loaded host. It put 70% of the samples into the wait for the daemon, which includes the wait for a core.
