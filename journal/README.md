@@ -92,6 +92,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Snapshots and a step cache for daemons](decisions/native-snapshots.md) |
 | 2027-01-10 | [The cost of triage](decisions/cost-of-triage.md) |
 | 2027-01-10 | [The executable specification as Ethereum's reference model](decisions/ethereum-reference-model.md) |
+| 2027-01-10 | [The last units of a campaign](decisions/last-units.md) |
 | 2027-01-10 | [Threads that spin without a call](decisions/spin-loops.md) |
 | 2027-01-10 | [Three conditions of a fix](decisions/three-conditions-of-a-fix.md) |
 | 2027-01-10 | [What a verdict is worth](decisions/worth-of-a-verdict.md) |
@@ -116,6 +117,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Independent check of untested triggers](checks/tester-fixes-triggers.md) |
 | 2027-01-10 | [One long campaign on the hard bugs](checks/long-hard-campaign.md) |
 | 2027-01-10 | [Starting six daemons that the simulator had never run](checks/six-unseen-daemons.md) |
+| 2027-01-10 | [The figures of 0.4.0 and earlier releases](checks/earlier-figures.md) |
 | 2027-01-10 | [The history checker's rule for inherited fixes is right, but less strict in two cases](checks/tester-history-checker.md) |
 | 2027-01-10 | [Three unseen bug sets: Ethereum, real daemons and F](checks/unseen-bug-sets.md) |
 | 2027-01-10 | [Trial of the manual in three roles](checks/tester-manual.md) |

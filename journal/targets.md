@@ -59,8 +59,8 @@ Each row is the median and range of three alternating runs on one core, against 
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| A search takes 3 times less CPU | **Missed:** CometBFT 1.19 (1.10 to 1.20), etcd 1.61 (1.51 to 1.61) | c086420b | `record`, then `replay` |
-| A branch at height 50 takes 6 times less | **Missed:** 5.28 (5.17 to 5.32) | 7e561aae | `branch --heights 50` |
+| A search takes 3 times less CPU | **Missed:** CometBFT 1.37 (1.08 to 1.67), etcd 1.55 (1.42 to 1.66). [The roofline](decisions/daemon-profile.md) leaves at most 2.7 more to a free supervisor. | 84f8ae80 | `record`, then `replay` |
+| A branch at height 50 takes 6 times less | **Missed:** 5.37 (5.28 to 8.34) | 84f8ae80 | `branch --heights 50` |
 | 16 CometBFT nodes take half of the CPU of the bare host | **Missed:** 0.61 (0.59 to 0.73) on the loaded host, and an estimated 0.85 on a quiet one | 7e561aae | `plain --nodes 16` |
 | 64 nodes take 3 times less | **Missed:** 2.36 (2.14 to 2.41) | 7e561aae | `plain --nodes 64` |
 | Minimizing takes 2 times less | **Missed:** 1.97 (1.11 to 2.62) over seven forks, with one alternation each | Just before 7e561aae | `minimize` |
@@ -84,9 +84,9 @@ Each row is the median and range of three alternating runs on one core, against 
 |---|---|---|---|
 | Counts beyond the generators' limits are reached | With a comparison: 36 of 60 trials of 55 core-seconds, against 2. **Not shown** for a count that wraps: 0 of 36. | 8eb6bad1 | `benchmarks/bugs_alone.py --patches benchmarks/patches/counters/*` ([details](decisions/counter-solver.md)) |
 | More for `lift` | 58 of 96 trials fork in 60 core-seconds, against 43 | 6b924b0e, before its rebase | The same, with `--strategies no-counters` |
-| The score does not fall | Set E: 26 of 30 in one trial of 1.3 core-hours; 0.4.0 has 24 to 26 in 2. The other sets were not scored. | Shortly before 8eb6bad1 | `make score SCORE_FLAGS="e --jobs 3"` |
+| A new set of 20, reported once and untuned | Set F: 19, 19 and 19 saved, with 1.2 to 1.4 findings each and 29 to 32% in triage. 7df98ba saved the same 19, with 1.2 to 1.4 findings and 40 to 49%. The runs alternated on 32 idle cores. Unsaved hits were not labelled. | 84f8ae80 | `python -m benchmarks.score f --jobs 32 --seeds N` |
 | A campaign of 16 core-hours on the hard bugs | **Only 2.6 core-hours:** 12 of 16 saved, and three more have blocking reports | The same | [long-hard-campaign.md](checks/long-hard-campaign.md) |
-| 1,000,000 deliveries for each core-second of the large clusters | **Missed:** 429,000 (423,000 to 433,000) on 32 idle cores, and 417,000 (351,000 to 448,000) at 7df98ba, in three alternating runs. The command took 59 to 82 s, against 58 to 62; that was not traced. | 0747a98f | `benchmarks/throughput.py --jobs 32 --duration 40s`; [one-core-speed.md](decisions/one-core-speed.md#the-roofline-of-a-million-deliveries) |
+| 1,000,000 deliveries for each core-second of the large clusters | **Missed:** 472,000 (463,000 to 473,000) on 32 idle cores, and 465,000 (407,000 to 491,000) at 7df98ba, in three alternating runs. The command took 57 to 59 s against 55 to 58, since [its last units](decisions/last-units.md) start no long loop. | 668ab439 | `benchmarks/throughput.py --jobs 32 --duration 40s`; [one-core-speed.md](decisions/one-core-speed.md#the-roofline-of-a-million-deliveries) |
 
 ## After a finding
 

@@ -4,7 +4,7 @@ Date: 2027-01-10
 
 A model wrote these sets at 6bb0855a, and all labels are model-labelled. It had not read the search, the protocol plug-ins or the daemons' descriptions, and ran
 no campaign. It had read the scorer, the recipes' build commands, the manual's pages on benchmarks and scenarios, and the index of set E.
-No set has been scored. Each is unseen only until the search is changed because of its score.
+Each is unseen only until the search is changed because of its score.
 
 | Set | Bugs | Checked | Not checked |
 |---|---|---|---|
@@ -66,3 +66,6 @@ Go and Rust have 7 bugs each, and C has 6. There are 12 in execution, 4 in recov
 None follows a public report. They were compared with the index of E, and only with the names of the bugs in the other sets, so some are near an earlier bug:
 `round-skip-releases-lock` has counterparts in the Tendermint sets. Only 4 need three rounds, a capacity limit or a particular value, against 16 of 30 in E with such
 conditions. So F is probably easier than E, and their scores cannot be compared.
+
+F was scored once, at 84f8ae80 and 7df98ba, with 2 core-hours on 32 cores and seeds 1 to 3. All six trials saved 19, and missed `stake-changes-precede-rewards`. It needs
+a reward for a signer without an account, whose unbond is due in that block. Whether a stored hit showed it was not tested. Nothing was changed because of this score.
