@@ -62,7 +62,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | A search takes 3 times less CPU | **Missed:** CometBFT 1.37 (1.08 to 1.67), etcd 1.55 (1.42 to 1.66). [The roofline](decisions/daemon-profile.md) leaves at most 2.7 more to a free supervisor. | 84f8ae80 | `record`, then `replay` |
 | A branch at height 50 takes 6 times less | **Missed:** 5.37 (5.28 to 8.34) | 84f8ae80 | `branch --heights 50` |
 | 16 CometBFT nodes take half of the CPU of the bare host | **Missed:** 0.61 (0.59 to 0.73) on the loaded host, and an estimated 0.85 on a quiet one | 7e561aae | `plain --nodes 16` |
-| 64 nodes take 3 times less | **Missed:** 2.36 (2.14 to 2.41) | 7e561aae | `plain --nodes 64` |
+| 64 nodes take 3 times less | **Missed:** 2.25 (2.21 to 2.57) | 84f8ae80 | `plain --nodes 64` |
 | Minimizing takes 2 times less | **Missed:** 1.97 (1.11 to 2.62) over seven forks, with one alternation each | Just before 7e561aae | `minimize` |
 | Cached and uncached runs are equal | Yes | CI | `pytest tests/daemons/test_step_cache.py tests/native/test_cached_hooks.py` |
 
