@@ -21,6 +21,9 @@ Its original scenario lags only on the old C build, in 7 of 24 timings. Its mini
 2. The new build and the references get 20 timings, and the new one must stall over three times as often. This also covers the variants of the search,
    any of which can meet a stall of the protocol.
 
+The first version counted all references, also a suspect that always stalls. Two builds that both stall then passed as the fix of a tie, which
+`test_fix_of_one_of_two_clients_that_avoided_a_stall_...` caught. Only those that have finished count now.
+
 The tests are in `tests/triage/test_true_fixes.py`, with the fixture `protocol_lag`.
 
 ## A missed value

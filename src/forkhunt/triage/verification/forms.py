@@ -306,11 +306,11 @@ class ReportForm(Form):
         if report.is_attributed and is_waiting_for_timeouts(simulator, scenario, result):
             return False
         references = self._list_references(variant)
-        finished_count = sum(self.simulator.run(item).ending == "finished" for item in references)
-        if 2 * finished_count < len(references):
+        finishing = [item for item in references if self.simulator.run(item).ending == "finished"]
+        if 2 * len(finishing) < len(references):
             return False
-        # With one timing, they can pass a stall of the protocol by chance.
-        references = list(dict.fromkeys(references))
+        # Those can have passed a stall of the protocol by chance. The others can have the bug.
+        references = list(dict.fromkeys(finishing))
         stall_count, reference_count = 1, 0
         trials = range(1, tuning.TIMING_TRIAL_COUNT) if references else ()
         for trial in take_within_work(trials, tuning.STALL_TEST_WORK):
