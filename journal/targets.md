@@ -25,15 +25,16 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | Where the time goes, at full size | [The tables](decisions/where-the-time-goes.md), on 500 real machines: 4.1 and 2.07 times the limit. Forty real workers of 8 cores in three zones answer the scale study's other questions, that of a 64-core worker only by extrapolation. A slow coordinator recurred, and followed its machine's steal time. | a0901964, 296b4f11 | `benchmarks/fleet_timeline.py record` |
-| 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work | Met with simulated workers: 98.8, 100, 100 and 100%, nearly all of it search. All processes shared 11 cores, on which the scheduler did not wait. On 4 contended cores, hour 8 had 94.4%. | 67583c18 | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` |
-| The gate's p99 is under 100 ms in those hours | **Partly met**, with simulated workers. In hour 72, with each server on its own machine: 55 to 81 ms on a standby, which clients ask first, and 74 to 104 ms on the scheduler. On a host that stole two cores, a standby took up to 5 s and refused 139 of 1,600. On one shared machine, hours 1, 8, 32 and 72 had 2,079, 23, 36 and 25 ms on a standby, and 314, 52, 74 and 132 ms on the scheduler. Two repeats of hour 1 had 55 and 68 ms, and 367 and 702 ms while the scheduler waited for a core for a quarter of the time. Hour 1 has had no quiet machine. | 296b4f11; 67583c18; 363493e7 | The same, also with `--remote` |
-| Costs do not grow with age | **Partly met** ([plots](decisions/costs-against-age.md#with-all-hits-kept)). From hour 1 to 72, a result, a pass and a verdict are flat at 0.8, 1.3 and 0.6 ms. Over 27 candidates, results and passes stay flat, but a new release's verdict grows from 0.4 to 2.8 ms, and the state from 32 to 130 MiB. | 446b05b5 | `python benchmarks/fleet_costs.py`, also with `--histories 0 9 18 27 --hours 72` |
-| The next release spends at most 5% of its CPU on earlier items | Met for a campaign of that size, as computed from its tasks at the real cost of a rerun: 4.5 core-hours after hour 72, and 121 after 27 candidates. That is 0.0001% and 0.003% of 72 hours on 1,000 x 64 executors, and 5% of 90 and 2,400 core-hours. With real servers and 100 x 64 simulated executors, the release after that year was `clean` after 233 s, 122 core-hours and 28 waivers: one for each campaign with over 100,000 hits. **A short campaign misses it:** on 320 real executors, reruns were 28% of the first 13.5 core-hours. The search around earlier items takes 4.6%. | 446b05b5, 296b4f11, 386eb123 | The same |
-| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | Met: 289 MiB and 6.7 s from a checkpoint, and 1,109 MiB with 1,000 simulated workers. After an upgrade that changes the checkpoint's version: 1.8 to 2.9 s, if `coordinator --prepare` has run beside the old release. That took 314 s for the 1.4 million records of the generated year, whose earlier hours have few units. A real year that is never pruned would take about 60 hours (extrapolated). | 446b05b5 | `python benchmarks/cluster_fleet.py --hours 72 --releases 27 --checks 182500 --steps steady restart upgrade` |
-| A storage node is ready in 60 s, whatever the log's size | 1.1 to 3.5 s for 0.01 to 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store. | 26a246ba | `python benchmarks/storage_restart.py DIR --gigabytes N` |
+| 1,000 x 64 executors, in hours 1, 8, 32 and 72: 95% useful work, and 70% search | Met with simulated workers, on a quiet machine: 100% is unrepeated search in each of those hours, and after a year, in two runs each. | 668ab439, b7357f06 | `python benchmarks/cluster_fleet.py --hours H --steps steady --seconds 30 --no-peers` |
+| The gate's p99 is under 100 ms in those hours | Met with simulated workers, on a quiet machine, without a refusal. The worse of two runs had 23, 72, 21 and 31 ms on a standby, which clients ask first, and 41, 37, 32 and 47 ms on the scheduler. After a year: 47 and 46 ms. In the ten seconds in which all workers connect, it is 75 to 576 ms. Busy machines [missed it](checks/earlier-figures.md#1000-simulated-workers-on-a-busy-machine). | 668ab439, b7357f06 | The same |
+| Costs do not grow with age | **Partly met** ([plots](decisions/costs-against-age.md#final-figures)). From hour 1 to 72, a result, a pass and a verdict are flat at 0.7, 1.2 and 0.6 ms. Over 27 candidates, a new release's verdict grows from 0.4 to 2.3 ms, and the state from 32 to 131 MiB. Its reruns level off at 36 core-hours if a `clean` release follows each candidate, and then grow by 0.1 for each. | 668ab439, b7357f06; e39fe466 | `python benchmarks/fleet_costs.py`, also with `--histories 27 --hours 72 --fixes` |
+| The next release spends at most 5% of its CPU on earlier items | Met for a campaign of that size: 4.5 core-hours after hour 72 (computed from its tasks), and 122 after 27 candidates without a `clean` release (simulated workers), or 36 with them (computed). That is at most 0.003% of 72 hours on 1,000 x 64 executors. The release after that year was `clean` after 140 s and its waivers. **A campaign under 90 core-hours misses it** after a frequent bug, [by design](decisions/skipped-hits.md#what-it-does-not-change): on 320 real executors, reruns were 28% of the first 13.5 core-hours. | 668ab439, b7357f06; 296b4f11 | `python benchmarks/cluster_fleet.py --hours 72 --releases 27 --checks 182500 --steps steady restart next-release` |
+| After 27 candidates and 182,500 checks, a coordinator needs under 2 GiB and 60 s | Met: at most 1,006 MiB with 1,000 simulated workers, and ready after 3 and 18 s from a checkpoint. After an upgrade that changes the checkpoint's version, at 446b05b5: 1.8 to 2.9 s, if `coordinator --prepare` has run beside the old release. That took 314 s for the generated year, whose earlier hours have few units. A real year that is never pruned would take about 60 hours (extrapolated). | 668ab439, b7357f06; 446b05b5 | The same, also with `--steps upgrade` |
+| A storage node is ready in 60 s, whatever the log's size | 2.0 to 2.1 s for 2 GB, where 7df98ba takes 33.5 s for 0.75 GB. At 26a246ba, 1.1 s for 0.01 GB, and 8.3 s with empty files for the segments of 2.9 TB. **Not met** by the first start on an old store: 56 to 67 s for 1.5 GB. | 668ab439, b7357f06; 26a246ba; e00db23f | `python benchmarks/storage_restart.py DIR --gigabytes N` |
 | The exclusion of a storage node passes the model check | No violation with 1 exclusion and 1 or 2 faults. With 2 exclusions, the search was incomplete after 81.5 million states. | 60cf9395 | `pytest tests/test_model_check.py`; [exclusion.md](decisions/exclusion.md) |
-| 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers: no refusal in 1,613 queries, survivors at least 97% busy, and all 90% busy 182 s after their return. On 40 real workers: no refusal in 1,246, survivors at least 90% busy, and all 94% after 6 s. | 2e4a17e0, 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
-| A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met at 1,000 x 64 simulated executors after 27 releases and 182,500 checks: the budget and 28 s, on 4.5%, with 99.4% of the fleet busy. Met by all 32 checks on 40 real workers, also under pre-emption: the budget and 2 s at most. With real builds on three cores, a base with a frequent bug takes 43 to 61 s for a budget of 20 s. | 446b05b5, 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --releases 27 --checks 182500 --check-count 40 --burst 30` |
+| 80% of 1,000 x 64 executors vanish, and the scheduler is killed | Met with simulated workers, twice: no refusal, survivors 100% busy, and all 90% busy 48 and 53 s after their return. On 40 real workers: no refusal in 1,246, survivors at least 90% busy, and all 94% after 6 s. | 668ab439, b7357f06; 296b4f11 | `python benchmarks/elastic_fleet.py --hours 72 --steps preemption --seconds 20` |
+| A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met twice at 1,000 x 64 simulated executors after 27 releases and 182,500 checks: the budget and 17 s, on 4.6%, with 99.5% of the fleet busy. Met by all 32 checks on 40 real workers, also under pre-emption: the budget and 2 s at most. **A daemon [misses it](decisions/check-against-base.md#on-a-daemon)** on two contended executors: 149 to 669 s for budgets of 15 and 30 s. | 668ab439, b7357f06; 296b4f11; e39fe466 | `python benchmarks/elastic_fleet.py --hours 72 --releases 27 --checks 182500 --steps checks --check-count 40 --burst 30 --seconds 10` |
+| An overloaded cluster recovers by itself | Yes, within 5 s, with 200 simulated workers. No work advances during [a deep overload](decisions/costs-against-age.md#overload). With 1,000 workers, half a core for each coordinator costs nothing. With a quarter, the fleet fell to 71%, and its recovery was not measured. | defda46e; 668ab439, b7357f06 | `python benchmarks/elastic_fleet.py --steps overload --overload-share S` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
 | The long history check exits with 0 | **The latest run, at 75ef24f3, exited with 1:** no violation in 158,391 requests, but a failover of 2.0 s beside a CI run. At 67583c18, exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 75ef24f3, 67583c18 | CONTRIBUTING.md, "The history check" |
 | Its second workload, with checks, closures, retirement and pruning, exits with 0 | Exit code 0: no violation in 131,212 requests and 200 faults, and a worst failover of 0.25 s | 908366b8 | `python -m history retention DIR` |

@@ -101,3 +101,51 @@ The history checker found no violation of a promise, and both forms of all 76 fi
 
 Such a client was refused only while no storage majority was reachable. An [earlier version](../decisions/fleet.md#earlier-campaigns-of-200-s) reached
 47% from the start on 493 workers, which received five builds of 100 MB in 34 s.
+
+## 1,000 simulated workers on a busy machine
+
+These ran at 67583c18, 296b4f11 and 446b05b5, and the restarts below at 26a246ba.
+
+The store of 72 hours on 1,000 eight-core workers with one frequent bug has about 27 GB. Its size follows the units, not the hits.
+
+`benchmarks/cluster_fleet.py --hours H --steps steady --seconds 20 --no-peers` runs 1,000 simulated workers of 64 executors against real servers, on a campaign of that age with
+a frequent bug. These are single runs, with every process on 11 cores. Tests ran on the machine's other cores. No query was refused, and nearly all
+the work was search. While the fleet connects, the gate's p99 is up to 733 ms. Two repeats of hour 1 had 55 and 68 ms on the first choice.
+
+| Hour | Unrepeated work | Gate p99 in ms: clients' first choice; scheduling coordinator | The scheduler's cores |
+|---|---|---|---|
+| 1 | 98.8% | 2,079; 314 | 0.90 |
+| 8 | 100% | 23; 52 | 0.84 |
+| 32 | 100% | 36; 74 | 0.85 |
+| 72 | 100% | 25; 132 | 0.84 |
+
+With each server on a machine of its own (`--remote`), hour 72 had a p99 of 66 ms on the first choice and 104 ms on the scheduler. With 10 ms between three zones and an fsync of
+5 ms, the standbys had 55 to 81 ms and the scheduler 75 ms, and the executors stayed busy. A coordinator whose host takes its cores away (steal time) needs seconds.
+
+With `--releases 27 --checks 182500`, a year of history precedes the campaign, and takes about five minutes to write. `benchmarks/fleet_costs.py` gives the
+CPU time of each operation ([plots](../decisions/costs-against-age.md#with-all-hits-kept)).
+
+| | After hour 72 | After the year |
+|---|---|---|
+| A coordinator's state | 32 MiB | 130 MiB |
+| Its process: without workers; with 1,000 | Not measured; 890 MiB | 289 MiB; 1,109 MiB |
+| Ready after a restart (`--steps restart`) | Not measured | 7 s |
+| [Preparing an upgrade](../../docs/deployment.md#upgrades); ready after it (`--steps upgrade`) | Not measured | 314 s; 3 s |
+| The next release's rechecks and reruns (computed) | 4.5 core-hours | 121 core-hours |
+
+The generated year has few units, so a real one takes longer to prepare unless it is pruned. Each campaign with over 100,000 hits also needs one waiver.
+
+## A storage node's restart
+
+`benchmarks/storage_restart.py` kills a node, and waits until it is `ready`. These are medians of three restarts on shared cores ([details](../decisions/segments.md)).
+
+| Log | 0.01 GB | 0.25 GB | 0.75 GB | 2 GB | 2 GB, and empty files for the segments of 2.9 TB |
+|---|---|---|---|---|---|
+| Seconds | 1.1 | 2.0 | 2.2 | 3.5 | 8.3 |
+| CPU seconds | 0.8 | 1.3 | 1.9 | 1.7 | 2.9 |
+| Memory in MiB | 60 | 111 | 112 | 112 | 115 |
+
+## Checks on 40 real workers
+
+At 296b4f11, on 40 real workers of eight cores, checks of the bundled clients took 15 to 37 s for a budget of one minute, and 20 to 49 s for five minutes. While 80% of those
+workers were pre-empted, none took over 79 s.

@@ -73,3 +73,16 @@ one scenario's rate from 20 to 80% would fail half of the time, against 3% now.
 
 `passed` now means that the base shows the symptom of each problem in that problem's own scenario. A second bug that only ever shows where the base has the same symptom is
 masked, as it is in a campaign, and the next release's search or reruns find it once the first is fixed.
+
+## On a daemon
+
+The base had raftkv on hashicorp/raft 1.7.3 and 1.8.0. The bug leaves the hash out of a snapshot. Each check ran once, with `--fail-fast` on two executors of a machine with a load average of 90 to 230.
+
+| Base | Change | Budget | Verdict | Used budget | Real time; CPU time |
+|---|---|---|---|---|---|
+| Correct | A log line | 30 s | `passed`, without any problem | 46 s | 149 s; not measured |
+| Correct | That, and the bug | 30 s | `failed`, as a regression without a trial | 11 s | 294 s; 172 s |
+| With the bug | Two other log lines | 15 s | `passed`, with two divergences and two reports of the base | 54 s | 669 s; 546 s |
+
+The first ran just before the change of the timings, and the others at e39fe466. All three verdicts are right. The last is slow: a rebuild shifts a daemon's timing, so most problems are not shared,
+and each gets a minimization and a trial. One unit also exceeded the budget by 39 s. How much of that was the comparison with the base was not measured.

@@ -124,3 +124,70 @@ With 100, the fix of that, and the change of the collector that is described bel
 
 A trace of the scheduler in hour 1 had a flat profile, and collections of the youngest generation of 38 to 94 ms. Python counts allocations minus deallocations, so a steady load collects rarely and late.
 Calling `gc.collect(1)` five times a second should shorten those. It was written, and dropped because no quiet machine was there to measure it.
+
+## Collecting young garbage on a timer gains nothing
+
+On a quiet machine of 32 cores, e00db23f alternated three times with a change that calls `gc.collect(1)` every 0.2 s, and a full collection once the heap has grown by half.
+Each run had 1,000 simulated workers on 16 cores, and 20 s of queries on each coordinator.
+
+| Gate p99, ms | e00db23f | With the timer |
+|---|---|---|
+| Hour 1, a standby | 22, 23, 31 | 26, 36, 28 |
+| Hour 1, the scheduler | 34, 47, 50 | 75, 136, 49 |
+| After the year, a standby | 36, 42, 43 | 35, 37, 39 |
+
+So the change was dropped. The earlier misses in hour 1 came from the machine's load, and not from the collector. The year's runs were cut off at 135 s, because their servers took a minute
+to start: the generated store had no segments, so each node began with the migration of an old store. The generator now seals it, and they take 9 s. One of those runs reached the scheduler,
+and had a p99 of 314 ms there, while the storage nodes were still sealing. The runs below did not repeat that.
+
+## Final figures
+
+[docs/performance.md](../../docs/performance.md#a-fleet) has those of real servers. The year with 1,000 workers, which had collapsed at a load average of 200, was 100% busy on quiet cores.
+All coordinators were ready 3.0 s after their restart in one run, and 18.4 s in the other, at the same CPU time. The second probably had a longer log after its checkpoint, which was not checked.
+
+`fleet_costs.py` at 668ab439 and b7357f06, on quiet cores, gave these means of two runs. In hour 72, all times of one run were about 1.4 times those of the other.
+
+| Hour | Result, ms | Pass, ms | Verdict, ms | State, MiB |
+|---|---|---|---|---|
+| 1 | 0.80 | 1.35 | 0.58 | 24 |
+| 8 | 0.67 | 1.13 | 0.50 | 27 |
+| 32 | 0.68 | 1.12 | 0.51 | 30 |
+| 72 | 0.79 | 1.33 | 0.61 | 32 |
+
+```mermaid
+xychart-beta
+    title "From the top: a pass, a result and a verdict"
+    x-axis "Hour of the campaign" ["1", "8", "32", "72"]
+    y-axis "CPU ms" 0 --> 3
+    line [1.35, 1.13, 1.12, 1.33]
+    line [0.8, 0.67, 0.68, 0.79]
+    line [0.58, 0.5, 0.51, 0.61]
+```
+
+With [skipped hits](skipped-hits.md) and `--fixes`, which adds a `clean` release after each candidate, single runs on a busy machine gave the next table. The first two rows are
+in hour 1 with 300 workers, on the work tree of that change, and the last is in hour 72 at e39fe466.
+
+| Candidates | The next release's checks, core-hours | Without skipping, at 4.3 for each | Its verdict, ms | State, MiB |
+|---|---|---|---|---|
+| 0 | 4.4 | 4.5 | 0.4 | 21 |
+| 12 | 34.8 | 56 | 2.0 | 64 |
+| 27 | 36.3 | 121 | 2.3 | 131 |
+
+The last eight campaigns have not retired, and cost 4.3 core-hours each. An older one costs 0.1. A year without any `clean` release skips nothing, and still took 122 core-hours.
+
+A verdict still grows by 0.1 ms for each candidate. Its profile is flat: a third to test each earlier finding's recheck, a third for the waivers, and the rest for other visits of each origin.
+Making it constant needs a cache of the gate's reasons that every kind of record invalidates. A stale entry would be a wrong `clean`, and ten years cost under 30 ms, so it was left.
+
+## Overload
+
+`elastic_fleet.py --steps overload` pauses all coordinators for a part of every 0.2 s.
+
+| Workers | Share of the time | During the overload | Afterwards |
+|---|---|---|---|
+| 1,000, on quiet cores, twice | 50% for 30 s | 100% busy | 100% busy, and nothing repeated |
+| The same | 25% for 30 s | Down to 71% busy, and perhaps still falling | Not measured: both runs reached their time limit first |
+| 200, at a load average of 90 to 180 | 4% and 12% of a contended core, for 40 s | No work after 15 s. Polls fail with `no majority of storage nodes answered`. | 90% busy after 5 s in both runs. 0.6 and 0% of the parts were repeated. |
+
+So a deep overload stops all work, and the cluster recovers by itself. The likely cause, which was not profiled, is that heartbeats have a fixed rate and a timeout of 2 s for their read.
+Once they use the whole core, every poll fails, and its worker moves to a coordinator that is as slow. A heartbeat interval that follows the event loop's delay should keep some work going.
+It would also delay the detection of lost workers, and was not tried.

@@ -30,4 +30,6 @@ New builds skip the hits from index 1,024 on of a segment if all of these hold w
 The release that first fixes a frequent bug still reruns all its hits. That is the 28% of the first 13.5 core-hours on 320 real executors, and it is 5% from 90 core-hours on.
 Spending less would give up the guarantee that those hits exist for. The hits of a set that has omitted none stay for ever, and cost at most what their search did.
 
-The figures are in [costs-against-age.md](costs-against-age.md).
+The figures are in [costs-against-age.md](costs-against-age.md#final-figures).
+
+The first version visited every active release at each campaign's start, even if no hit could be skipped. `test_costs_do_not_grow_with_the_stored_build_sets` caught that.
