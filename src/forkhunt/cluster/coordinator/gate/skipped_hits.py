@@ -21,6 +21,12 @@ def list_skipped_hits(
     """
     if build_set.get_id() in state.builds or build_set.protocol not in state.regression_sets:
         return ()
+    start, segments = tuning.MIN_RERUN_HITS_PER_SEGMENT, state.regression_sets[build_set.protocol].segments
+    sample_ids = [
+        key for key, item in segments.items() if item.length > start and _is_waived_sample(state, item)
+    ]
+    if not sample_ids:
+        return ()
     active = state.get_activity().by_protocol[build_set.protocol].active
     campaigns = (item for key in active for item in state.campaign_index.list_campaigns(key))
     keys = set(clean_keys).union(*(item.clean_keys for item in campaigns))
@@ -29,14 +35,14 @@ def list_skipped_hits(
         for builds in active.values()
         if builds.digest_key in keys and not reruns.is_blocked(state, builds)
     ]
-    start, ranges = tuning.MIN_RERUN_HITS_PER_SEGMENT, []
-    for segment_id, segment in state.regression_sets[build_set.protocol].segments.items():
-        if segment.length > start and _is_waived_sample(state, segment):
-            origin_order, end = get_release_order(state, state.builds[segment.origin].digest_key), start
-            for builds in (builds for order, builds in releases if order > origin_order):
-                gaps = rerun_ranges.get_covered(builds, segment_id).list_gaps(segment.length)
-                end = max(end, next((gap.start for gap in gaps), segment.length))
-            ranges += [(segment_id, start, end)] * (end > start)
+    ranges = []
+    for segment_id in sample_ids:
+        segment, end = segments[segment_id], start
+        origin_order = get_release_order(state, state.builds[segment.origin].digest_key)
+        for builds in (builds for order, builds in releases if order > origin_order):
+            gaps = rerun_ranges.get_covered(builds, segment_id).list_gaps(segment.length)
+            end = max(end, next((gap.start for gap in gaps), segment.length))
+        ranges += [(segment_id, start, end)] * (end > start)
     return tuple(ranges)
 
 
