@@ -30,10 +30,10 @@ def load_check(build_clients, load_engine, tmp_path):
         )
         return load_engine(build_clients(patches=[path]))
 
-    def load_engines(effect: str):
+    def load_engines(effect: str, new_effect: str = ""):
         """Return the engine of a check whose base has only the old bug, and that base's."""
         base = load_patched_engine(effect.format(IS_OLD_BUG))
-        change = load_patched_engine(effect.format(f"{IS_OLD_BUG} || {IS_NEW_BUG}"))
+        change = load_patched_engine(new_effect or effect.format(f"{IS_OLD_BUG} || {IS_NEW_BUG}"))
         engine = create_engine("nerova", change.simulator.builds)
         engine.set_base(base.simulator.builds)
         return engine, base
@@ -85,6 +85,17 @@ def test_new_bug_in_a_run_that_also_has_the_old_one_is_no_duplicate(load_check):
     [candidate] = engine.rerun(request).candidates
     minimized = engine.analyze(candidate, known).minimized.scenario
     assert minimized in engine.take_observations().regression_scenarios and not has_problem(base, minimized)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the base has the symptom in each such scenario"
+)
+def test_new_bug_that_needs_the_inputs_of_the_old_one_keeps_the_check_from_passing(load_check):
+    engine, _ = load_check(WRONG_AMOUNT, WRONG_AMOUNT.format(f"({IS_OLD_BUG}) + (step->amount % 16 == 1)"))
+    [candidate] = engine.rerun(RerunRequest((encode_step(OLD_BUG),), engine.simulator.digests)).candidates
+    engine.analyze(candidate, ())
+    observations = engine.take_observations()
+    assert observations.regression_scenarios or observations.undecided_scenarios
 
 
 def load_check_with_known_cause(load_check, monkeypatch, timings):
