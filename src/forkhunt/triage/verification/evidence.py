@@ -49,7 +49,8 @@ class EvidenceSearch:
         if not isinstance(outcome, FixEvidence):
             return outcome
         checks = chain[CodeCheck](
-            [triggers], (create_check(*arguments) for create_check in self._list_mutant_checks())
+            [triggers],
+            (create_check(*arguments, self._series) for create_check in self._list_mutant_checks()),
         )
         return next(filter(None, map(self._check_code, checks)), outcome)
 

@@ -25,6 +25,7 @@ from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.exercise import OldHit
 from forkhunt.triage.verification.forms import Form
+from forkhunt.triage.verification.series import TrialSeries
 from forkhunt.triage.verification.upgrades import hide_runs
 
 Change = TypeVar("Change")
@@ -57,8 +58,8 @@ class MutantChecker(ABC, Generic[Change]):
     # Each mutant must alter this many runs.
     _run_count: ClassVar[int]
 
-    def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
-        self._comparison, self._form = comparison, form
+    def __init__(self, comparison: BuildComparison, form: Form, roles: Roles, series: TrialSeries) -> None:
+        self._comparison, self._form, self._series = comparison, form, series
         self._budget = WorkBudget(tuning.MAX_REVERSAL_WORK)
         self._mutants: Counter[_Mutant] = Counter()
         for old, new in roles.list_changed_successions():
@@ -79,6 +80,9 @@ class MutantChecker(ABC, Generic[Change]):
 
     @abstractmethod
     def _describe_change(self, change: Change) -> str: ...
+
+    def _has_work_left(self) -> bool:
+        return not self._budget.is_spent
 
     def _find_old_bug(self, simulator: Simulator) -> OldHit | None:
         """Return the run of the form on `simulator`, if it counts as the return of the bug."""
@@ -113,6 +117,8 @@ class MutantChecker(ABC, Generic[Change]):
 
     def _find_decisive_changes(self, old: str, new: str) -> list[Change]:
         """Return few changes from `old` to `new` whose reversal shows the item among the old builds."""
+        if not self._has_work_left():
+            return []
         comparison, form = self._comparison, self._form
         successor = Variant(comparison.simulator.builds[new], comparison.simulator.runtimes[new])
         control = comparison.replace_culprit(form, old, *successor)
@@ -139,7 +145,7 @@ class MutantChecker(ABC, Generic[Change]):
         decisive: Sequence[Change] = ()
         groups, form = [changes], self._form
         for _ in range(max_count):
-            if not groups or self._budget.is_spent:
+            if not (groups and self._has_work_left()):
                 break
             group = groups.pop()
             try:
@@ -162,6 +168,10 @@ class GuardChecker(MutantChecker[Change]):
 
     _code = "untested_guard"
     _run_count = 1
+
+    def _has_work_left(self) -> bool:
+        # Most releases have new conditions, which must not take the work of the search.
+        return super()._has_work_left() and self._series.has_work_left(tuning.GUARD_SHARE)
 
     def _find_old_bug(self, simulator: Simulator) -> OldHit | None:
         hit = super()._find_old_bug(simulator)

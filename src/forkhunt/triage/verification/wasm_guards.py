@@ -15,18 +15,19 @@ from forkhunt.triage.verification.build_comparison import BuildComparison
 from forkhunt.triage.verification.culprits import Roles
 from forkhunt.triage.verification.forms import Form
 from forkhunt.triage.verification.mutants import GuardChecker, Variant
+from forkhunt.triage.verification.series import TrialSeries
 from forkhunt.triage.verification.triggers import SWITCH_PROBES
 
 
 class WasmGuardChecker(GuardChecker[Outcome]):
     """A change is an outcome that a successor takes in the old scenario. A switch reverts each by itself."""
 
-    def __init__(self, comparison: BuildComparison, form: Form, roles: Roles) -> None:
+    def __init__(self, comparison: BuildComparison, form: Form, roles: Roles, series: TrialSeries) -> None:
         builds = comparison.simulator.builds
         self._load_switched_runtime = cache(
             lambda name: ProbedRuntime(builds[name], SWITCH_PROBES, fuel_limit=tuning.MAX_STEP_FUEL)
         )
-        super().__init__(comparison, form, roles)
+        super().__init__(comparison, form, roles, series)
 
     def _list_groups(self, old: str, new: str) -> list[Sequence[Outcome]]:
         old_build, build = self._get_builds(old, new)
