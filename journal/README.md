@@ -341,6 +341,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [A report lost its simulator version in the test of its fix](bugs/simulator-version-of-a-report.md) |
 | 2027-01-10 | [A report was minimized into a lag of the protocol](bugs/report-minimized-into-a-lag-of-the-protocol.md) |
 | 2027-01-10 | [A result was dropped if a restore had lost its set of builds](bugs/result-of-a-lost-build-set.md) |
+| 2027-01-10 | [A reversal that only broke its build held a true fix](bugs/broken-reversal-beside-a-second-culprit.md) |
 | 2027-01-10 | [A run with over 32 MiB of inputs had no recording](bugs/recordings-over-32-mib.md) |
 | 2027-01-10 | [A slow start-up removed every fault](bugs/faults-lost-to-start-up.md) |
 | 2027-01-10 | [A stored report of a long crash dump no longer replayed](bugs/long-dump-of-a-stored-report.md) |

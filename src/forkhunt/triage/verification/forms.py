@@ -100,6 +100,17 @@ class Form(ABC):
     def has_other_cause(self, simulator: Simulator, hit: OldHit) -> bool:
         """Test whether a mask that removes the recorded hit leaves `hit`, a result of `find_hit`."""
 
+    def has_recorded_side(self, hit: OldHit, name: str) -> bool:
+        """Test whether the build `name` is on the side of the deviation in `hit` that it was recorded on.
+
+        If a build fails as a shadow, another culprit can give the same symptom without it.
+        """
+        recorded, actual = self.hit and self.hit.evidence, hit.evidence
+        if not (isinstance(recorded, Deviation) and isinstance(actual, Deviation)):
+            return True
+        pairs = (recorded.clients, actual.clients), (recorded.other_clients, actual.other_clients)
+        return all(name in actual_side for side, actual_side in pairs if name in side)
+
     def is_recorded_failure(self, hit: OldHit) -> bool:
         """Test whether `hit` has the wrong values or the faulty step of the recorded run.
 

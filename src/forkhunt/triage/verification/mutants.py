@@ -151,8 +151,9 @@ class MutantChecker(ABC, Generic[Change]):
             try:
                 with exclude_work():
                     simulator = self._comparison.replace_culprit(form, old, *self._revert_changes(new, group))
-                if self._find_old_bug(simulator):
-                    decisive, groups = group, []
+                if hit := self._find_old_bug(simulator):
+                    if form.has_recorded_side(hit, old):
+                        decisive, groups = group, []
                 elif len(group) == 1 or _summarize_run(simulator.run(form.scenario)) == expected:
                     continue
             except InputError:

@@ -1,0 +1,19 @@
+# A reversal that only broke its build held a true fix
+
+Date: 2027-01-10
+
+## Symptom
+
+A demo ended `incomplete` on the correct builds. A deviation with the culprits C and Go was `untested_constant`, for "80 became 56" in Go.
+
+## Cause
+
+That constant is the size of an allocation, which the fix of another bug had changed. With the old value, the Go shadow left the comparison. The old C build
+then differed from Rust by itself, which has the report's symptom. The control had no hit, since the correct Go build made C the minority there.
+
+## Fix
+
+A reversal brings a deviation back only if the reverted build is on its recorded side. Replacing all culprits in the experiment was rejected without a
+trial: a bug that needs both could then never return. The test is `test_old_constant_that_only_breaks_one_of_two_culprits_...`.
+
+The survey of 296 items had missed this. It happened once in the first 5 demos after that survey, each of which has about 55 items.
