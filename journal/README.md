@@ -120,7 +120,9 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The figures of 0.4.0 and earlier releases](checks/earlier-figures.md) |
 | 2027-01-10 | [The history checker's rule for inherited fixes is right, but less strict in two cases](checks/tester-history-checker.md) |
 | 2027-01-10 | [Three unseen bug sets: Ethereum, real daemons and F](checks/unseen-bug-sets.md) |
+| 2027-01-10 | [Tracing the reports on the latest daemons](checks/latest-daemon-releases.md) |
 | 2027-01-10 | [Trial of the manual in three roles](checks/tester-manual.md) |
+| 2027-01-10 | [Trials on real bugs, known and unseen](checks/real-bug-trials.md) |
 
 ## Bugs
 

@@ -43,14 +43,15 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| 80% of the set `real`, in 2 core-hours each | **Missed, and not measured at that budget or with three seeds.** Ten of the 16 bugs had one trial of at most 30 core-minutes, and 6 were saved: 4 forks and 2 failures. The search alone has hit the other four of those, and none of the six that did not run. [docs/benchmarks.md](../docs/benchmarks.md) has each trial. With 8 core-minutes each, 7df98ba saves 1 of 16. | 1950495f | `python -m benchmarks.score real --bugs NAME --core-hours 0.5 --jobs 1` |
+| 80% of the set `real`, in 2 core-hours each | **Missed, and not measured at that budget or with three seeds.** Ten of the 16 bugs had one trial with seed 1, and 6 were saved: 3 forks and 3 failures. The other four were stopped at 362 to 1,622 core-seconds, and 1950495f had saved two of those. [docs/benchmarks.md](../docs/benchmarks.md#real-bugs) has each trial. With 8 core-minutes each, 7df98ba saves 1 of 16. | 92b6e04e | `python -m benchmarks.score real --bugs NAME --jobs 1` |
+| Half of 6 unseen bugs, in 2 core-hours each | **Missed:** 0 of 6, in 0.68 to 0.85 core-hours each. The attribution of both ZooKeeper trials did not end ([the check](checks/real-bug-trials.md)). | e00db23f | `python -m benchmarks.score real-unseen --bugs NAME --jobs 1` |
 | Coverage halves the median time to a bug | **Missed:** for three etcd bugs and two seeds of 360 core-seconds, 3 first hits with coverage, and 4 without, which were no later | 56dfddfa | `python -m benchmarks.first_hits --search feedback.coverage=false` |
-| The fixed function is among the first three locations, for half | **Missed:** 2 of 6, both by a backtrace | 1950495f | `python -m benchmarks.score real` |
+| The fixed function is among the first three locations, for half | **Missed:** 1 of 6, by a backtrace | 92b6e04e | `python -m benchmarks.score real` |
 | Edited messages find both CometBFT advisories | Saved at 846 and 364 core-seconds, with 100 of 100 replays. The stage alone reported nothing in 420 runs of CometBFT 0.40.1. | 3083a9a4 | `python -m benchmarks.score real --bugs cometbft-asa-2024-011 cometbft-asa-2025-003 --jobs 2 --core-hours 0.6` |
 | Suspensions find races | A Go and a C fixture: found and minimized, and 0 of 100 seeds without. etcd 13766 was saved at 942 core-seconds. 20271 was never hit. | 606feb2f, 1950495f | `pytest tests/native/test_thread_suspensions.py`; `python -m benchmarks.score real --bugs etcd-13766` |
 | Ordinary campaigns with request templates, on etcd 3.5.4 and 3.5.5 | Pull 14685 and issue 18667 with both seeds, and issue 14370 with one, in about 15 core-minutes. Issue 17780 was missed. The hits are model-labelled, and not scored. | 21c06f5e to a4071ca2 | `forkhunt run` on the bundled description |
 | No report of the latest releases comes from the simulator | CometBFT 0.40.1: 3 false reports in 2,182 core-seconds, and none in 1,861 after their fix. NATS 2.15.3: 2 lags in 2,451, which its log attributes to the software. Neither campaign is `clean` ([the check](checks/tester-daemons.md)). | 804ca638, fdb9ecb8 | `forkhunt run CAMPAIGN --duration 11m --jobs 3` |
-| 20 core-hours on the latest releases, all traced | **Not met:** 400 core-seconds of the search alone for each of four daemons. etcd 3.7.5: 3 forks, all the withheld one, and a stall from etcd issue 22442. NATS 2.15.3: 2 lags, one of them untraced, and a stall at the start, in which servers keep closing duplicate routes. CometBFT 0.40.1: 2 failures to open a database. hashicorp/raft 1.8.0: nothing. | Just before e386207a | `python -m benchmarks.first_hits --set DIRECTORY` |
+| 20 core-hours on the latest releases, all traced | **Not met:** 400 core-seconds of the search alone for each of four daemons. etcd 3.7.5: 3 forks, all the withheld one, and a stall from etcd issue 22442. NATS 2.15.3: 2 lags, one of them [only partly traced](checks/latest-daemon-releases.md), and a stall at the start, in which servers keep closing duplicate routes. CometBFT 0.40.1: 2 failures to open a database, which the real executable has too. hashicorp/raft 1.8.0: nothing. | Just before e386207a | `python -m benchmarks.first_hits --set DIRECTORY` |
 | Coverage leaves digests unchanged | Equal for etcd, and for Go, Rust and C programs | a0901964 | `pytest tests/native/test_native_coverage.py`; [breakpoints.md](decisions/breakpoints.md) |
 | No false `busy loop` with `GOMAXPROCS=4` | 0 of 20 etcd runs; 7df98ba has 5 | 63a2cc42 | [spin-loops.md](decisions/spin-loops.md) |
 

@@ -46,7 +46,7 @@ set `real` has none of it. The format needs no witness scenario.
 | [zookeeper-4925](https://github.com/apache/zookeeper/pull/2266) | Diverging replicas | 3.9.3 | 3.9.4 |
 
 nats-6943 has the same releases as nats-6944 of the set `real`, so only its patch tells the two apart. The ZooKeeper bugs have no patch, because its recipe takes none.
-The scorer counts forks, client failures and violations, so it may not count the two halts even if a campaign reports them.
+[Their trials](real-bug-trials.md) came later.
 
 | Discarded | Reason |
 |---|---|

@@ -4,7 +4,7 @@ Date: 2027-01-10
 
 ## Problem
 
-In ten trials on real bugs, the search had 8 to 51% of the CPU. In the eight on etcd and NATS, replays took 29 to 66%, and analyses 6 to 26%.
+In ten trials on real bugs, the search had 12 to 55% of the CPU in the eight on etcd and NATS. Replays took 29 to 66%, and analyses 6 to 26%.
 [Restart cycles and rotations](many-attempts-in-a-run.md) had made a hit 30 to 90 rules long, and the minimizer no longer coped. It took 78 to 116 core-seconds for
 four forks of etcd, and left 28, 54, 27 and 5 rules. Both forms were then replayed 100 times, at 2 to 4 seconds for a pair.
 
