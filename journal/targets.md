@@ -111,10 +111,12 @@ Each row is the median and range of three alternating runs on one core, against 
 | Both clients propose finalized blocks, and recover from crashes | Yes, on 4 nodes: 209 core-seconds, 4.5 GiB | 6793849b | `forkhunt simulate`, with the faults of docs/ethereum.md |
 | 16 nodes with 1,200 validators, and 64 nodes, finalize with equal digests twice | Met: 355 and 320 core-seconds with 2.7 GiB. The 64 nodes had 128 validators: 731 and 683 core-seconds with 5.9 GiB. | About a778284c | A script around `Simulator.run` |
 | A 16-node scenario takes at most 100 core-seconds | **Narrowly missed:** 99.9 and 113 with a shared start-up, and 103 and 120 without, at a load average of 50 to 150. It was 162 and 170. | Just before 0d0cf9c6 | `benchmarks/ethereum_costs.py` |
-| A 4-node minimization takes at most 4 minutes | Met for four reports: 57 to 93 core-seconds, in the campaigns of two planted bugs. Three had their first run cached. No divergence was minimized. | 03fa00af, aecee710 | `forkhunt run` |
-| A planted bug goes from a campaign to `fixed` in 2 core-hours | **Partly.** A bug of Prysm went from a blocking report that named it to `clean` in 2,500 core-seconds and 38 minutes on two shared cores. Its fix was `inconclusive`, and needed a closure. No divergence was confirmed. | aecee710 | The commands of docs/ethereum.md, with `--scenarios 4` |
-| A finding replays 100 of 100 times | Met for that report's minimized form, in two processes of 50 with one digest: 1,270 core-seconds. Not run for a divergence. | aecee710 | `forkhunt replay --minimized --repeat 50` |
-| 300 unpatched scenarios give no report from the simulator | **Missed:** 183 ran, and the campaign was stopped before its verdict. They had no divergence, violation or failure, and one lag that is likely Prysm's own ([the check](checks/ethereum-unpatched.md)). | 03fa00af | `forkhunt run --scenarios 300` |
+| A 4-node minimization takes at most 4 minutes | Met for reports: 57 to 134 core-seconds. **Missed for a divergence of 3 nodes:** 296 with its analysis, and 269 for one of its violations, at a load average of 90 to 220. | 03fa00af, aecee710, 3430219e | `forkhunt run`, `campaign submit` |
+| 8 of 10 unseen bugs are saved with the right client, in 2 core-hours each | **Missed: 4 of 10, with 0.14 to 0.67 core-hours each.** A fifth gave a blocking lag that named both clients; a later check names the right one ([the check](checks/ethereum-unseen.md)). | e00db23f | The trials of `python -m benchmarks.score ethereum-unseen`, stopped early |
+| Each of them reads `fixed`, or can be closed | **Not measured on that set.** Its reports' scenarios pass on the unpatched builds. Another bug of Prysm was `inconclusive`, and `clean` after a closure. [That cause](bugs/ethereum-fix-was-inconclusive.md) is fixed, but no whole test ran since. | aecee710 | The commands of docs/ethereum.md, with `--scenarios 4` |
+| A finding replays 100 of 100 times | Met. A submitted divergence became a finding that named Lodestar, after 100 replays in 2,660 core-seconds, and the verdict was `blocked`. | 3430219e | `forkhunt campaign submit ID tests/ethereum/split.toml`, on `low-justification-threshold` |
+| 300 unpatched scenarios give no report from the simulator | **Missed:** 183 ran, without a verdict. They had no divergence, violation or failure, and one lag that was traced to Prysm ([the check](checks/ethereum-unpatched.md)). On later source, 7 more and one with an edit of gossip had no report. That campaign was stopped, which was the only reason for its `incomplete`. | 03fa00af, a5ff83d5 | `forkhunt run --scenarios 300`, and `--scenarios 20` |
+| An executor starts no scenario that its memory cannot hold, and such a campaign says so | Met. Both give the sizes; the verdict did so only with `--details` or `--json` before caac5243. | caac5243 | `FORKHUNT_MEMORY_MIB=1000 forkhunt run`; `pytest tests/native/test_memory_admission.py` |
 | CI runs a mixed scenario with a planted bug | A divergence, with equal digests twice | CI | `pytest tests/ethereum` |
 
 ## The tests

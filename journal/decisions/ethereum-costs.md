@@ -75,8 +75,34 @@ first, so **the target is still missed**. The host's load varied by more than th
 ## The test of a fix
 
 The unpatched builds were `inconclusive` for a wrong consolidation in Prysm, although the old builds showed it in every timing that ran and the new ones in none.
-Each timing cost four runs, since the new builds also run with Lodestar's other variant. The cause was not traced. Either the budget ended first, or the
-new builds were not tied to the old run: the sidecar logs the wrong state a slot before the block that the report names.
+[The cause](../bugs/ethereum-fix-was-inconclusive.md) was the tie to the old run.
+
+## Coverage of Prysm
+
+Prysm had no coverage because a process with executable memory of its own counted as an interpreter, like the JVM. A Go program is now exempt. Prysm has 727,500 blocks,
+whose analysis takes 26 core-seconds for each build, and 2 from the cache. Each executor also runs its first scenario twice. One scenario ran 19.6% of 432,891 lines.
+
+Locations were tried too, on the wrong consolidation. All five were unrelated, such as `selectgo` and `GossipSubRouter.heartbeat`, and had medium confidence. The
+runs that find the common blocks are limited to 4 seconds of work, a fraction of one run of Prysm. Longer ones would not help with a bug that needs no fault. So a daemon with a slow start-up is not traced.
+
+## A divergence in a campaign
+
+`tests/ethereum/split.toml` was submitted to a campaign on `low-justification-threshold`, at 3430219e. The search had not found it: it ran one scenario. The verdict was `blocked`, by one
+finding that named Lodestar and had both violations under it. The host's load average was 90 to 230.
+
+| Step | Core-seconds |
+|---|---|
+| The submitted scenario and its checks | 222 |
+| Analysis, with the minimization to two Lodestar nodes and one rule | 296 |
+| 100 confirming replays, in 7 processes | 2,660 |
+| The minimizations of both violations | 398 |
+
+The analysis of a second candidate had not ended when the cluster was stopped.
+
+## The memory guard
+
+With `FORKHUNT_MEMORY_MIB=1000`, `simulate` refused a scenario of 1,300 MiB with both sizes. A campaign ended as `incomplete`, but without `--details` it said only that a task had
+failed three times. Its test had read the JSON output. An error of the host is now part of the public verdict.
 
 ## Budgets of triage
 
