@@ -118,6 +118,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [One long campaign on the hard bugs](checks/long-hard-campaign.md) |
 | 2027-01-10 | [Starting six daemons that the simulator had never run](checks/six-unseen-daemons.md) |
 | 2027-01-10 | [The figures of 0.4.0 and earlier releases](checks/earlier-figures.md) |
+| 2027-01-10 | [The first score of the unseen Ethereum bugs](checks/ethereum-unseen.md) |
 | 2027-01-10 | [The history checker's rule for inherited fixes is right, but less strict in two cases](checks/tester-history-checker.md) |
 | 2027-01-10 | [Three unseen bug sets: Ethereum, real daemons and F](checks/unseen-bug-sets.md) |
 | 2027-01-10 | [Tracing the reports on the latest daemons](checks/latest-daemon-releases.md) |
@@ -377,6 +378,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [The subjects of waivers hashed English messages](bugs/waiver-subjects-hashed-text.md) |
 | 2027-01-10 | [The sync of a range made the whole file durable](bugs/range-syncs.md) |
 | 2027-01-10 | [The timer slack of NATS erased its jitter](bugs/timer-slack-erased-jitter.md) |
+| 2027-01-10 | [The true fix of an invalid block was inconclusive](bugs/ethereum-fix-was-inconclusive.md) |
 | 2027-01-10 | [The waiver of a failure covered another bug in the same code](bugs/waiver-of-a-failure-covered-another.md) |
 | 2027-01-10 | [Three kinds of lost write passed](bugs/lost-writes-without-a-marker.md) |
 | 2027-01-10 | [Two gaps around the index of active work](bugs/gaps-in-the-activity-index.md) |
