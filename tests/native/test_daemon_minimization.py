@@ -8,6 +8,8 @@ from forkhunt.engine.local import LocalEngine
 from forkhunt.model.scenario import Crash, Match
 from forkhunt.model.scenario_codec import decode_scenario
 from forkhunt.triage.minimize.daemon_windows import list_moved_windows
+from forkhunt.triage.minimize.goals import Goal
+from forkhunt.triage.minimize.minimizer import Minimizer
 from forkhunt.triage.minimize.simplification import skip_restarts
 from forkhunt.triage.replay.reproduction import attach_inputs, create_reproduction
 
@@ -61,3 +63,18 @@ def test_skipped_restarts_leave_the_count_of_an_earlier_crash(simulator):
     [variant] = skip_restarts(create_cluster(simulator, create_restart(0), *cycles))
     assert [rule.at.restarts for rule in variant.rules] == [0, 1]
     assert len(simulator.run(variant).fired_rules) == 2
+
+
+@pytest.mark.parametrize("has_single_node", [False, True])
+def test_minimizer_runs_one_node_only_if_the_description_allows_it(tmp_path, has_single_node):
+    """A daemon can refuse to start alone, and that failure would become a blocking report."""
+    simulator, node_counts = load_simulator(tmp_path, "single_node = true" * has_single_node), set()
+
+    class RejectingGoal(Goal):
+        def adopt_scenario(self, scenario):
+            node_counts.add(len(scenario.clients))
+            return False
+
+    scenario = structs.replace(create_cluster(simulator, create_restart(0)), clients=("a",) * 3)
+    Minimizer(RejectingGoal(simulator, scenario, simulator.run(scenario), scenario.heights)).minimize()
+    assert (1 in node_counts) == has_single_node

@@ -16,3 +16,8 @@ def has_slow_startup(runtimes: Iterable[Runtime]) -> bool:
     """Test whether a description raises `limits.startup_seconds`."""
     descriptions = filter(None, map(get_description, runtimes))
     return any(description.limits.startup_seconds > DEFAULT_STEP_SECONDS for description in descriptions)
+
+
+def allows_single_node(runtimes: Iterable[Runtime]) -> bool:
+    """Test whether every description sets `single_node`."""
+    return all(description.single_node for description in filter(None, map(get_description, runtimes)))
