@@ -2,10 +2,13 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from typing import get_args
+from typing import Final, get_args
 
 from benchmarks.score.real.bugs import Kind
 from benchmarks.score.real.trial import RealTrial
+
+# Two stages of a work unit are counted apart from it.
+_SEARCH_KINDS: Final = ("explore", "messages", "threads")
 
 
 def format_real_trial(trial: RealTrial) -> str:
@@ -22,7 +25,8 @@ def format_real_trial(trial: RealTrial) -> str:
             f"findings and blocking reports: {items or 'none'}"
         )
     if total_s := sum(trial.task_cpu_seconds.values()):
-        outcome += f"; {trial.task_cpu_seconds.get('explore', 0) / total_s:.0%} of the CPU in the search"
+        search_s = sum(trial.task_cpu_seconds.get(kind, 0) for kind in _SEARCH_KINDS)
+        outcome += f"; {search_s / total_s:.0%} of the CPU in the search"
     return f"{trial.name:24} seed {trial.seed}: {outcome}"
 
 
