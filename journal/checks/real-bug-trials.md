@@ -33,7 +33,8 @@ The trials ran on e00db23f with only the scorer changed, and the bugs' files wer
 - **A false report.** The minimization of a lag of NATS tried a cluster of one node. NATS refuses to start alone, and that became a blocking `client_failure`, which the fixed release
   reproduces too. The minimizer must respect `single_node`.
 - A scenario of ZooKeeper takes about 25 core-seconds, so its trials had 20 and 73. Minimizing three reports took 1,083 s, and left up to 24 rules.
-- ZooKeeper takes no patch, so each report that passes on the fixed release needs the test of timing. That had not ended after 1,200 and 1,800 core-seconds.
+- ZooKeeper takes no patch, so each report that passes on the fixed release needs the test of timing. That had not ended after 1,241 and 2,356 core-seconds.
+  That a report passes there is inferred: no other step of the attribution takes more than six runs.
   Such a report can be the trial's bug, and does not count.
 
 ## Capabilities that the misses lack
