@@ -111,6 +111,7 @@ Entries describe the project as it was on their date.
 | 2027-01-10 | [Check of scheduling, restores and read tokens](checks/cluster.md) |
 | 2027-01-10 | [Independent check of blame, shared halts and lost writes](checks/tester-blame.md) |
 | 2027-01-10 | [Independent check of edits, suspensions, traced causes and the step cache](checks/tester-daemons.md) |
+| 2027-01-10 | [Independent check of events, checks and closures, and the round's final check](checks/tester-promises-final.md) |
 | 2027-01-10 | [Independent check of the cluster under faults](checks/tester-promises.md) |
 | 2027-01-10 | [Independent check of the native runtime's fixes](checks/tester-native.md) |
 | 2027-01-10 | [Independent check of the test of a fix](checks/tester-fixes.md) |

@@ -36,8 +36,9 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | A check answers within its budget and 60 s at p95, on at most 20% of the fleet | Met twice at 1,000 x 64 simulated executors after 27 releases and 182,500 checks: the budget and 17 s, on 4.6%, with 99.5% of the fleet busy. Met by all 32 checks on 40 real workers, also under pre-emption: the budget and 2 s at most. **A daemon [misses it](decisions/check-against-base.md#on-a-daemon)** on two contended executors: 149 to 669 s for budgets of 15 and 30 s. | 668ab439, b7357f06; 296b4f11; e39fe466 | `python benchmarks/elastic_fleet.py --hours 72 --releases 27 --checks 182500 --steps checks --check-count 40 --burst 30 --seconds 10` |
 | An overloaded cluster recovers by itself | Yes, within 5 s, with 200 simulated workers. No work advances during [a deep overload](decisions/costs-against-age.md#overload). With 1,000 workers, half a core for each coordinator costs nothing. With a quarter, the fleet fell to 71%, and its recovery was not measured. | defda46e; 668ab439, b7357f06 | `python benchmarks/elastic_fleet.py --steps overload --overload-share S` |
 | Tasks run with 2,000 and 3,500 stored sets of builds | 99.8 and 99.9% busy; gate p99 49 and 57 ms; `/metrics` 0.1 s. The workers were simulated. | 1500ae50 | `python benchmarks/cluster_fleet.py --build-sets N --findings 20 --no-bug --agents 100 --no-peers --seconds 10 --steps steady next-release` |
-| The long history check exits with 0 | **The latest run, at 75ef24f3, exited with 1:** no violation in 158,391 requests, but a failover of 2.0 s beside a CI run. At 67583c18, exit code 0: no violation in 131,634 requests and 200 faults, and a worst failover of 0.30 s. It also passed at 361107f5. Earlier runs exited with 1 or were interrupted, without a violation ([checks/cluster.md](checks/cluster.md), [history-check.md](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 75ef24f3, 67583c18 | CONTRIBUTING.md, "The history check" |
-| Its second workload, with checks, closures, retirement and pruning, exits with 0 | Exit code 0: no violation in 131,212 requests and 200 faults, and a worst failover of 0.25 s | 908366b8 | `python -m history retention DIR` |
+| The long history check exits with 0 | Exit code 0 on eight reserved cores: no violation in 136,289 requests and 200 faults, and a worst failover of 0.23 s. On four cores, or beside a CI run, it has missed the failover time of 1 s ([this round's last runs](checks/tester-promises-final.md#runs), [earlier ones](decisions/history-check.md)). The short form once failed at 9e02b85d, because a storage node exited without a log line under a wrong clock. The cause is unknown, and 420 further changes of the clock did not repeat it. | 8351644f | CONTRIBUTING.md, "The history check" |
+| Its second workload, with checks, closures, retirement and pruning, exits with 0 | Exit code 0 on the same cores: no violation in 120,892 requests and 200 faults, and a worst failover of 0.24 s. A run at 668ab439 was aborted by [an error of the test](bugs/history-check-waited-for-a-pruned-build.md). | 8351644f | `python -m history retention DIR` |
+| The final independent check finds no broken promise | None in 31,696 requests and 63 faults, with real builds, events, webhooks, checks, a closure and prunes. Earlier runs found two bugs that cost no evidence, and both were fixed. **1 of 14 kept bugs still read `fixed`,** which is a known issue; 5 of 12 did at e00db23f. Only that one ran again on this commit. | ed340da2 | Scripts outside the repository: [the check](checks/tester-promises-final.md) |
 
 ## Real bugs
 

@@ -255,3 +255,5 @@ Each run had three cores of a machine with a load of 55 to 170, which the load g
 **The first workload at 75ef24f3 exited with 1,** beside a CI run and at a load of 50 to 95. It had no violation in 158,391 requests and 200 faults, no gap and no refusal during a single fault.
 Its worst failover took 2.0 s, and its p99 1.3 s. Queries that began during a single fault exceeded 0.8 s in two faults, both within two minutes of the start of the CI. Direct queries to healthy
 coordinators were then slow too, and took up to 1.2 and 0.5 s just before those faults. That fits a lack of CPU. The run was not repeated on a quiet machine.
+
+**Both workloads pass at 8351644f,** on eight cores that had no other job. [The final check](../checks/tester-promises-final.md#runs) has these runs, and three earlier ones that did not pass.
