@@ -71,6 +71,15 @@ def test_command_remembers_what_an_earlier_command_has_seen(
     assert_clean_after_one_waiver(call, campaign, subject)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old copies of all directories leave no trace")
+def test_client_without_a_token_gets_no_stale_clean_from_old_copies(cluster, worker, tmp_path):
+    campaign = worker.run_clean_campaign()
+    save_copy(cluster, tmp_path / "copy")
+    cluster.admin.submit_scenarios(campaign, [b"scenario"])
+    restore_copy(cluster, tmp_path / "copy")
+    assert cluster.admin.get_verdict(campaign).verdict != "clean"
+
+
 def test_token_from_before_a_deliberate_restore_adds_no_second_reason(cluster, worker, call, tmp_path):
     campaign = worker.run_clean_campaign()
     create_backup(cluster.config, "admin", tmp_path / "backup")
