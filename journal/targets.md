@@ -75,10 +75,10 @@ Each row is the median and range of three alternating runs on one core, against 
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| Triage takes 25% of 2 core-hours on set E | **Not measured at that budget.** With 0.5 core-hours on 32 executors it took 86 to 88%, and 86 to 90% at 7df98ba, in three alternating runs. | Just before 6f0bd66c | `python -m benchmarks.score e --core-hours 0.5 --jobs 32` |
-| Set E: 29 of 30 saved, with 1.3 findings each | **Missed** in those runs: 18, 20 and 20, with 1.33 to 1.5 findings each. 7df98ba saved 20, 21 and 21, with 1.24 to 1.33. | The same | The same |
-| `make demo` takes half the time of 7df98ba | **Not timed, and probably missed.** It passed once on 3 cores, with 7 findings and under 50 reports. Triage took 237 of its 921 task seconds, and rechecks and reruns 446. | The same | `make demo` |
-| A daemon's analysis takes less CPU | 1.2 and 1.7 times less for two forks of NATS, and no less for four other forks, against this round's earlier commits | The same | A script around `LocalEngine.analyze` |
+| Triage takes 25% of 2 core-hours on set E | **Missed:** 49, 54 and 49%, against 66, 63 and 61% at 7df98ba, in three alternating runs on 32 idle cores | 8351644f | `python -m benchmarks.score e --jobs 32 --seeds N` |
+| Set E: 29 of 30 saved, with 1.3 findings each | **Missed** in those runs: 28, 27 and 28, with 1.56 to 1.79 findings each. 7df98ba saved 27, 27 and 27, with 1.56 to 1.78. | The same | The same |
+| `make demo` takes half the time of 7df98ba | **Not timed against 7df98ba, and probably missed.** On 3 cores its tasks took 1,184 s, of which reruns had 435. [Its chain of dependent tasks](decisions/cost-of-triage.md#the-demo) alone exceeds the target. | e00db23f | `make demo` |
+| A daemon's analysis takes less CPU | 1.2 and 1.7 times less for two forks of NATS, and no less for four other forks, against this round's earlier commits | Just before 6f0bd66c | A script around `LocalEngine.analyze` |
 | Replays never starve the search | Beyond their first 10 core-minutes, the search gets half of the CPU | CI | `pytest tests/cluster/test_confirmation_tasks.py` |
 
 ## The depth of the search
@@ -88,7 +88,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | Counts beyond the generators' limits are reached | With a comparison: 36 of 60 trials of 55 core-seconds, against 2. **Not shown** for a count that wraps: 0 of 36. | 8eb6bad1 | `benchmarks/bugs_alone.py --patches benchmarks/patches/counters/*` ([details](decisions/counter-solver.md)) |
 | More for `lift` | 58 of 96 trials fork in 60 core-seconds, against 43 | 6b924b0e, before its rebase | The same, with `--strategies no-counters` |
 | A new set of 20, reported once and untuned | Set F: 19, 19 and 19 saved, with 1.2 to 1.4 findings each and 29 to 32% in triage. 7df98ba saved the same 19, with 1.2 to 1.4 findings and 40 to 49%. The runs alternated on 32 idle cores. Unsaved hits were not labelled. | 84f8ae80 | `python -m benchmarks.score f --jobs 32 --seeds N` |
-| A campaign of 16 core-hours on the hard bugs | **Only 2.6 core-hours:** 12 of 16 saved, and three more have blocking reports | The same | [long-hard-campaign.md](checks/long-hard-campaign.md) |
+| A campaign of 16 core-hours on the hard bugs | **Only 12.6 core-hours**, on a loaded machine: 13 of 16 saved, 12 of them within 11 core-minutes. Two more have blocking reports. | e00db23f | [long-hard-campaign.md](checks/long-hard-campaign.md) |
 | 1,000,000 deliveries for each core-second of the large clusters | **Missed:** 472,000 (463,000 to 473,000) on 32 idle cores, and 465,000 (407,000 to 491,000) at 7df98ba, in three alternating runs. The command took 57 to 59 s against 55 to 58, since [its last units](decisions/last-units.md) start no long loop. | 668ab439 | `benchmarks/throughput.py --jobs 32 --duration 40s`; [one-core-speed.md](decisions/one-core-speed.md#the-roofline-of-a-million-deliveries) |
 
 ## After a finding

@@ -75,18 +75,21 @@ The same comparison with 7df98ba, at larger budgets and with the loosened bound 
 |---|---|---|---|---|
 | E, 1 | 7df98ba | 25, 23, 26 | 33, 31, 40 | 79, 87, 79% |
 | | c2064703, without the cache | 25, 26, 26 | 39, 34, 38 | 78, 78, 67% |
+| E, 2 | 7df98ba | 27, 27, 27 | 48, 42, 45 | 66, 63, 61% |
+| | 8351644f | 28, 27, 28 | 50, 42, 45 | 49, 54, 49% |
 | F, 2 | 7df98ba | 19, 19, 19 | 23, 24, 26 | 49, 40, 41% |
 | | 84f8ae80 | 19, 19, 19 | 23, 25, 26 | 32, 30, 29% |
 
 So the loss at 0.5 core-hours did not recur. In the two later trials of F, the duplicate test fell from 13 to 6% of the CPU, the minimization of reports from 5 to 3%, and
-confirmation from 4 to 3%. Analysis stayed at 18%.
+confirmation from 4 to 3%. Analysis stayed at 18%. On E it still takes 33 to 34%, against 35 to 39%, so it alone exceeds the target of 25%. The second and third
+trial of each set found the passing traces in the cache.
 
 **A tighter cap on samples was rejected.** In the first 931 s of set E on three executors, samples took 278 s, and 43 of their 64 analyses ended at a known signature. But 8 of
 the 38 signatures came from a sample. On the hard set, 11 of the first 36 did. A cap that reaches 25% would postpone those beyond the end of the campaign.
 
 ## The demo
 
-It took 1,184 task seconds at e00db23f, on three executors.
+It took 1,184 task seconds at e00db23f, on three executors. The two versions were not timed in alternation.
 
 | Part | Seconds | What could be saved |
 |---|---|---|
