@@ -15,7 +15,7 @@ xychart-beta
 Twelve bugs were saved within 653 core-seconds, and `vote-height-unchecked` at 4,416. It had 55 findings before merges. The 20 after the last new bug were all of known ones.
 Triage took 21% of the first 2 core-hours. Of 8,147 units, the median took 4.3 s, 1% took over 18 s, and the longest 61 s, nearly all of it in `counters`.
 
-To explain the others, the 260 reports and 642 candidates of the first 8.6 core-hours ran with each bug alone. No candidate diverged with any of them.
+To explain the others, its 346 reports and 959 candidates ran with each bug alone. No candidate diverged with any of them.
 
 | Bug | Blocking reports of its client that show it | Why it has no finding |
 |---|---|---|
