@@ -23,6 +23,13 @@ check has such a condition too, and any ordinary run tests it at once. This has 
 | When is a guard tested? | When forcing it alters a run | The first version counted any run that took the other result. Without a branch, `a == 4099 & height > 25` takes it for other amounts. |
 | How are native conditions inverted? | By one bit of a jcc, setcc or cmovcc, in at most 16 groups of distant conditions | Halving one group, as for constants: the inversions of `a` and `b` in `a && b` cancelled, and the release passed. |
 
+## Costs
+
+In `benchmarks.releases`, it holds 1 of 86 true fixes of WebAssembly builds, that of `second-vote-after-restart`, and no fix of raftkv.
+
+The experiments at first ignored the budget of the test. With expensive builds they left the search no work, and a true fix read `work_limit`, which
+`test_one_budget_bounds_all_runs` caught. None starts beyond 85% of the budget now.
+
 ## What still passes
 
 A bug behind two new conditions that are both false in the replay, or behind arithmetic without a comparison. In a native build with over 16 new conditions,

@@ -77,6 +77,9 @@ Four kinds of fix escaped that comparison, and one later release of 50 needed a 
 | A fix in data | A native object with a symbol is compared as a function, without its pointers. Go's numbered objects, such as `..gobytes.7`, refuted descendants, and are left out. | Data without a symbol. That of WebAssembly builds has line numbers and tables, which any edit changes. |
 | The revert of an unrelated edit | A function that neither the culprit nor the successor executes in the minimized run holds no fix, and is ignored. | WebAssembly only. A revert on the path of that run still looks like a branch. |
 
+With these rules, 14 of 14 descendants among NATS 2.10.20 to 2.10.24 and etcd 3.5.14 to 3.5.18 contain the change, and 0 of 14 ancestors. The rules were
+corrected on those NATS releases.
+
 Locations of lower confidence were not used for reverts: a branch with an edit there would inherit. The rule for a location of high confidence has that
 flaw too, and stays, since without it any revert on the bug's path costs a decision.
 

@@ -20,7 +20,7 @@ It restates [test-of-a-fix.md](test-of-a-fix.md) and [untested-triggers.md](unte
 |---|---|
 | No run of the new builds contradicts the fix | `verifier.py`, `problems.py`, `shadow_checks.py` |
 | Those runs would have shown the bug: a corrected step, or 10 hits that are tied to the item | `evidence.py`, `old_run.py` |
-| Faulty code that a successor has kept is tested | `triggers.py`, `constants.py` |
+| Faulty code that a successor has kept is tested | `triggers.py`, `mutants.py` |
 
 `series.py` has the one budget. No trial starts unless the most expensive one so far would still fit.
 
@@ -80,4 +80,4 @@ Each has a strict expected failure.
 
 - A release that replaces the hash function too, without a comparison or in a native build. It has no constant that pairs with an old one.
 - A release that fixes a constant bug and keeps it for one state that it neither stores nor sends. The old build fails in every run, so this release is also a
-  true fix beside a new bug of one in 100,000 clocks.
+  true fix beside a new bug of one in 100,000 clocks. [The check of guards](../bugs/partial-fix-behind-a-new-condition.md) has since held it.
