@@ -7,18 +7,18 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 
 | Target | Result | Commit | Command |
 |---|---|---|---|
-| No kept bug is `fixed`, in 200 pairs of releases | **Missed at first:** 1 of 112 kept bugs, in 259 pairs: 225 WebAssembly, 22 raftkv and 12 through a cluster. That [partial fix](bugs/partial-fix-for-a-power-of-two.md) reproduces at a843f33f, where only its bug ran again. The seed was new, and the bugs were not. [Two kinds still pass](decisions/three-conditions-of-a-fix.md#what-still-passes). | 56594c23 | `python -m benchmarks.releases --seed 90217`, in six parts |
-| 95% of true fixes of WebAssembly builds need no closure | 84 of 86 (98%). Through a cluster, 3 of 3. | The same | The same |
-| The daemons' share | raftkv: 3 of 8. That is 3 of 4 fixes alone, and 0 of 4 with another heartbeat. The real fixes of etcd 3.5.6, etcd 3.5.14 and NATS 2.10.29 were inconclusive at ff4cf203, and did not run again. | The same | The same |
-| No second decision | **Missed:** 1 of 50. That release reverts an unrelated edit of the closed one, and so reads as [a branch without the fix](decisions/closures.md). | The same | The same |
+| No kept bug is `fixed`, in 200 pairs of releases | 0 of 112 kept bugs, in 259 pairs: 225 WebAssembly, 22 raftkv and 12 through a cluster. The seed was new, and the bugs were not. Outside the benchmark, [some kinds still pass](bugs/partial-fix-behind-a-new-condition.md#what-still-passes), as did 1 of an independent tester's 12. Three small changes of the test followed this run, up to 57af1a60. | 668ab439; dc391649 for raftkv, the cluster and one bug | `python -m benchmarks.releases --seed 31337`, in 11 parts |
+| 95% of true fixes of WebAssembly builds need no closure | 84 of 86 (98%): one `weak_evidence`, and one `untested_guard`. Through a cluster, 3 of 3. | The same | The same |
+| The daemons' share | raftkv: 3 of 8. That is 3 of 4 fixes alone, and 0 of 4 with another heartbeat. Real fixes, at 5682888f: 0 of 3. etcd 14685 was `weak_evidence` with only its patch and in 3.5.6. NATS 6888 was `blocking_report` with only its patch, for a lag that was not examined. 2.10.23 gave no result. | The same | The same; `replay BUNDLE --minimized --builds CAMPAIGN --jobs 1` |
+| No second decision | 0 of 50. A revert of code that the bug's run executes [still needs one](decisions/closures.md#smaller-fixes-and-reverts), unless the bug is located. | The same | The same |
 | A daemon goes from `blocked` to `clean` with one closure | Yes, for etcd 3.5.5 to 3.5.6 and for raftkv. A submitted scenario showed each bug, and each campaign had 4 generated scenarios. | 660ec011 | `campaign start`, `campaign submit`, `gate`, `findings close` |
-| No test of one fix takes over 30 core-minutes | At most 61 CPU s in the benchmark, and 558 for NATS. One budget of 12 minutes of work now covers the whole test; a test with a reduced budget checks that. | 56594c23, ff4cf203 | The benchmark; `replay --builds` |
-| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s with 3 jobs, by 10 hits in 35 variants. The finding came from a new search, since the first scenario no longer shows the bug. The comparison with the old run was corrected on this case. | 56594c23 | `replay BUNDLE --minimized --builds fixed.toml --jobs 3` |
-| A branch without a fix inherits no closure, and a descendant does | In triples of unmodified NATS and etcd releases, 16 of 16 descendants contain the accepted change, and 0 of 16 ancestors. The first run on etcd had 3 wrong, which led to a fix. [Four kinds of fix](../docs/known-issues.md) escape the comparison. | c9ae15cc | See [the decision](decisions/closures.md#branches) |
+| No test of one fix takes over 30 core-minutes | At most 91 CPU s in the benchmark's single tests, and 207 for etcd. **Not shown for NATS 2.10.23,** which was stopped without a result after 13 core-minutes. The budget is 12 minutes of the work clock, and not of CPU time. | The same; 5682888f | The benchmark; `replay --builds` |
+| The fix of raftkv's race, within 5 minutes on 8 cores | `Fixed` in 36 s with 3 jobs at 56594c23, and not repeated. At 5682888f, the fix of another bug in raftkv's restore was `Fixed` in 90 CPU s, and 236 s with 2 jobs at a load of 170. | 56594c23, 5682888f | `replay BUNDLE --minimized --builds fixed.toml --jobs 3` |
+| A branch without a fix inherits no closure, and a descendant does | In triples of unmodified NATS and etcd releases, 14 of 14 descendants contain the accepted change, and 0 of 14 ancestors. The comparison was corrected on those NATS releases. [Some kinds of fix](../docs/known-issues.md) escape it. | 5682888f | See [the decision](decisions/closures.md#smaller-fixes-and-reverts) |
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
-| No item names only a correct client, in 20 campaigns | 0 of 167 items; 17 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors. This precedes [a change of blame](bugs/another-bug-held-a-true-fix.md). | 6793849b | `python -m benchmarks.blame` |
+| No item names only a correct client, in 20 campaigns | 0 of 162 items; 14 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors, at a load of about 190. | 668ab439 | `python -m benchmarks.blame --parallel-campaigns 2` |
 | Stored data of earlier releases opens whole | Yes | CI | `pytest tests/cluster/test_stored_waivers.py tests/gate/test_stored_data_directory.py tests/formats` |
-| `make demo` passes 20 times in a row | **Not shown:** 5 of 5 passed, and a run takes 20 core-minutes. Before the last fix, 2 of 4 failed at 6293baf3, for [a wrongly blamed report](bugs/blame-for-a-later-fault.md), and 1 of 2 at 9c5ee678, for [another](bugs/another-bug-held-a-true-fix.md). Of 177 further reports on its builds, 2 held their fix before that fix, and none after it. | a843f33f | `forkhunt demo` |
+| `make demo` passes 20 times in a row | **Not shown:** 8 of 8 passed on the source of 57af1a60, in up to 10 loops at once. A run takes 22 core-minutes. Before it, 2 of 8 failed at 668ab439 and 5682888f, both for [a broken reversal](bugs/broken-reversal-beside-a-second-culprit.md), and 1 of 18 at e00db23f, for [a shadow's condition](bugs/condition-that-only-a-shadow-reached.md). A survey of 296 items found [one more cause](bugs/report-minimized-into-a-lag-of-the-protocol.md). | 57af1a60 | `forkhunt demo --data-dir D --jobs 4`, or 8 |
 
 ## The fleet
 

@@ -16,4 +16,5 @@ then differed from Rust by itself, which has the report's symptom. The control h
 A reversal brings a deviation back only if the reverted build is on its recorded side. Replacing all culprits in the experiment was rejected without a
 trial: a bug that needs both could then never return. The test is `test_old_constant_that_only_breaks_one_of_two_culprits_...`.
 
-The survey of 296 items had missed this. It happened once in the first 5 demos after that survey, each of which has about 55 items.
+A survey of 296 items had missed this. It happened in 2 of the 8 demos after that survey, each of which has about 55 items. In the second, Go was the only
+culprit, and the old C build's own bug gave the symptom. The fix also clears that report.
