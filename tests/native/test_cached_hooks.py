@@ -71,7 +71,8 @@ def test_unit_with_coverage_is_equal_without_a_cache_and_with_a_warm_one(tmp_pat
     assert results == [engine.explore(request)] * 2
 
 
-def test_minimizer_first_removes_late_rules_and_keeps_the_cluster(tmp_path):
+@pytest.mark.parametrize("keeps_height", [True, False])
+def test_minimizer_first_removes_late_rules_and_keeps_the_cluster(tmp_path, keeps_height):
     cluster, scenarios = create_cluster(tmp_path), []
     late, early = (Crash(at=Match(time_ms=time_ms), nodes=(0,), down_ms=1) for time_ms in (20, 5))
     result = cluster.run(late, early)
@@ -82,6 +83,11 @@ def test_minimizer_first_removes_late_rules_and_keeps_the_cluster(tmp_path):
             scenarios.append(scenario)
             return False
 
-    Minimizer(RejectingGoal(cluster.simulator, cluster.scenario, result, 3)).minimize()
-    expected = [structs.replace(cluster.scenario, rules=rules) for rules in ((), (early,), (late,))]
-    assert scenarios[:3] == expected
+    goal = RejectingGoal(cluster.simulator, cluster.scenario, result, 3)
+    goal.keeps_height = keeps_height
+    Minimizer(goal).minimize()
+    # If the height may change, the last fault is also tried alone, with several seeds.
+    others = [((), 0), ((late,), 0)] if keeps_height else [*(((late,), seed) for seed in range(4)), ((), 0)]
+    attempts = [((early,), 0), *others]
+    expected = [structs.replace(cluster.scenario, rules=rules, seed=seed) for rules, seed in attempts]
+    assert scenarios[: len(expected)] == expected
