@@ -48,7 +48,7 @@ The independent check ran on four cores. A seed fixes its choice of faults only 
 | e00db23f | 1 | 71 | 34,352 | 17 | 18 | 101 | `events --follow` missed the last 25 events. Three further alarms were errors of the checker. |
 | e00db23f | A restore | 1 | Not counted | 3 | 1 | 8, then 4 | The backup lacked a check's build. |
 | e32d3e75 | 2 | 68 | 35,129 | 15 | 21 | 72 | No broken promise. A coordinator logged one traceback of uvloop, for a write to a closed TLS connection, and went on. |
-| **ed340da2, the final source** | 3 | 63 | 31,696 | 11 | 21 | 48 | **No violation** |
+| **ed340da2** | 3 | 63 | 31,696 | 11 | 21 | 48 | **No violation** |
 
 The checker's errors: it expected a closure for a fix that had evidence, it took a function name that two clients share for a leak, and it called a build correct
 whose timestamps differed from its base's. So the first run tested no closure, and the later ones use a fix that needs one. The last run's time ended before a bug's return, which the others
@@ -68,6 +68,7 @@ Four cores are too few for the first workload. In the 3.5 s around its slow fail
 Writes to the disk took 0.4 ms. The eight cores of the final runs had no other job, and were 35% idle in the first workload.
 
 Two commits changed `src/` between 8351644f and ed340da2: 5682888f, on the test of a stall's fix, and 63e0e114, which selects skipped hits with less work. The history check did not run on them.
+Neither check ran on the three later changes of `src/`: 0b8a0203, 57af1a60 and 6a31f815.
 
 ## The test of a fix
 
