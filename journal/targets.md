@@ -1,6 +1,6 @@
 # Targets and their measured results
 
-Unless a row says otherwise, it ran once, on a 32-core machine with a load average of 60 to 160, so times are upper bounds. Some rows ran on a
+Unless a row says otherwise, it ran once, on a 32-core machine with a load average of 60 to 240, so times are upper bounds. Some rows ran on a
 work tree or on a commit that was later rebased, and name that commit. Targets that no row lists have not been measured.
 
 ## Verdicts, blame and fixes
@@ -99,7 +99,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | A tester goes from two images to `blocked`, the commit, a breakpoint, a regression test and `clean`, with only the docs | Yes. The one bug gave five findings, and four of them needed a closure after the exact fix ([the check](checks/tester-manual.md)). | e00db23f | The commands of the manual, on raftkv |
 | From a bundle to the commit among 30, in at most 5 minutes | raftkv, on 4 shared cores: 194 s for a bug in one variant of ten, of which 17 s compiled ([the check](checks/tester-manual.md)). Another bug took 60 s ([the earlier check](checks/tester-workflow.md)). | e00db23f, d5a97a72 | `forkhunt bisect` |
 | The manual's commands work as written | **The installation for a deployment failed,** and is fixed. Step 5 of the daemon guide ended `incomplete` where it promised `clean`, and is corrected. The others that were run worked. [The check](checks/tester-manual.md#the-other-pages) lists those that were skipped. | e00db23f, 6bd3bce7 | The commands of the manual |
-| Progress within 5 s, and times on a small and a large input | A line every 3 s in the first minute, and later after 5% of the elapsed time. `findings list --json` of 100,000 findings was silent for 6.4 s, and was not measured after its fix. `check` took 20 s for a budget of 10 s at e00db23f, and was **not timed on a large input** on one machine ([the decision](decisions/progress.md)) | 65ef9feb to 79f3893a | `python benchmarks/commands.py` |
+| Progress within 5 s, and times on a small and a large input | A line every 3 s in the first minute, and later after 5% of the elapsed time. `findings list --json` of 100,000 findings was silent for 6.4 s, and was not measured after its fix. With a budget of 10 s at e39fe466, `check` took 40 s, and 149 s for a build of 500 MB ([the decision](decisions/progress.md)) | 65ef9feb to 79f3893a | `python benchmarks/commands.py` |
 | Webhooks deliver at least once across a failover | Yes, with the scheduler and the sender killed during a delivery, in 10 of 10 runs | f77fe918 | `pytest tests/cluster/test_webhooks.py` |
 | What `clean` is worth does not slow the gate | 0.1 ms of CPU for a query with 60,000 changed functions, after 204 ms for the first. No p99 was measured under a fleet's load. | f7e238a2 | [The decision](decisions/worth-of-a-verdict.md) |
 | Each reason for `incomplete` has an owner, and an action that works | Yes, in 25 browser cases for the 17 codes | CI | `pytest tests/web/test_next_steps.py` |
@@ -125,4 +125,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | A quick subset runs in 2 minutes on 8 cores | 84 s for 2,487 of 5,466 tests, with a warm cache, on cores that a CI run shared | 4b8a9e00 | `make test-quick` |
-| The full CI passes three times in a row | **Not shown.** 7bba2ea2 passed once and failed once, for [an error of the history checker](bugs/checker-lacked-inherited-fixes.md). 6bb0855a had 7 failures and 2 collection errors, which later commits fixed. | 7bba2ea2, 6bb0855a | `.ci/run` |
+| The full CI passes three times in a row | **Not shown.** 75ef24f3 passed. e00db23f passed once, and failed once beside three demos, for [a test without its precondition](bugs/history-test-without-its-precondition.md). 8351644f had 4 failures at a load of 120 to 200. None was by chance, and 5682888f, 63e0e114, 0b8a0203 and 42ce52ed fix them. The last of those changed a test to the minimizer's new order, and nobody else has checked it. | 75ef24f3, e00db23f, 8351644f | `.ci/run` |
+| The demo passes in a fresh clone with an empty cache, from a wheel, and from a git URL | The clone and the git URL passed. The wheel's demo failed with the reason of [the broken reversal](bugs/broken-reversal-beside-a-second-culprit.md), which that commit still had. WHEELRESULT `make test` did not run with an empty cache. | ed340da2; 42ce52ed | `make demo`; the commands of docs/commands.md, then `forkhunt demo` |
+| Every open bug has a strict expected failure and a known issue | Each row of docs/known-issues.md has one, except for the edit of a message within another's bytes. | CI | `pytest -rx` |
+| Every figure is measured again on the final source | **Not met.** The figures in docs/ name their commits, most of them from the last two hours of changes. Older ones moved to [the journal](checks/earlier-figures.md). | | |
