@@ -29,7 +29,6 @@ def replay_on_builds(gate, finding, path):
         "certificate-repeated-signer",
         "finalize-on-prevote-quorum",
         "lock-lost-on-restart",
-        "second-vote-after-restart",
     ],
 )
 def test_true_fix_is_fixed_and_clean(gate, workspace, bug):
@@ -41,6 +40,22 @@ def test_true_fix_is_fixed_and_clean(gate, workspace, bug):
     for finding in findings:
         replay = replay_on_builds(gate, finding, path)
         assert (replay["diverged"], replay["reached_state"]) == (False, True), replay
+
+
+def test_true_fix_with_a_check_that_no_run_fails_is_clean_once_closed(gate, workspace):
+    bug = "second-vote-after-restart"
+    findings = save_finding(gate, workspace, workspace.build_clients(bugs=[bug]), bug)
+    path = workspace.write_campaign(workspace.build_clients())
+    campaign = gate.start_campaign(path)
+    verdict = gate.wait_for_verdict(path)
+    assert {reason["code"] for reason in verdict["reasons"]} == {"inconclusive"}, verdict
+    # One closure can cover several items.
+    for _ in verdict["reasons"]:
+        if reasons := gate.wait_for_verdict(path)["reasons"]:
+            gate.close_item(campaign, reasons[0]["item"])
+    gate.assert_verdict(path, "clean")
+    for finding in findings:
+        assert not replay_on_builds(gate, finding, path)["diverged"]
 
 
 def test_true_fix_under_new_names_is_clean(gate, workspace):
