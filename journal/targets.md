@@ -125,7 +125,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | A quick subset runs in 2 minutes on 8 cores | 84 s for 2,487 of 5,466 tests, with a warm cache, on cores that a CI run shared | 4b8a9e00 | `make test-quick` |
-| The full CI passes three times in a row | **Not shown.** 75ef24f3 passed. e00db23f passed once, and failed once beside three demos, for [a test without its precondition](bugs/history-test-without-its-precondition.md). 8351644f had 5 failures at a load of 120 to 200, none of them by chance. 5682888f, 63e0e114 and 0b8a0203 fix three. Two tests changed, and nobody else has checked that: one to the minimizer's new order, and one to [a closure](bugs/partial-fix-behind-a-new-condition.md#costs). | 75ef24f3, e00db23f, 8351644f | `.ci/run` |
+| The full CI passes three times in a row | **Not shown.** 75ef24f3 passed. e00db23f passed once, and failed once beside three demos, for [a test without its precondition](bugs/history-test-without-its-precondition.md). 8351644f had 5 failures at a load of 120 to 200, none of them by chance. 5682888f, 63e0e114 and 0b8a0203 fix three. Two tests changed: one to the minimizer's new order, and one to [a closure](bugs/partial-fix-behind-a-new-condition.md#costs). Another model read both. It found the first as strict, and the second too weak, which now also asserts its reason. | 75ef24f3, e00db23f, 8351644f | `.ci/run` |
 | The demo passes in a fresh clone with an empty cache, from a wheel, and from a git URL | The clone and the git URL passed. The wheel's demo failed with the reason of [the broken reversal](bugs/broken-reversal-beside-a-second-culprit.md), which that commit still had. It passed at 984ac2a1. `make test` did not run with an empty cache. | ed340da2; 984ac2a1 | `make demo`; the commands of docs/commands.md, then `forkhunt demo` |
 | Every open bug has a strict expected failure and a known issue | **Partly met.** Each row of docs/known-issues.md has one. Four cases within rows have none: an edit within a message's bytes, over 16 new native conditions, a budget that ends before the check of guards, and a fix beside a larger edit in a large release. | CI | `pytest -rx` |
 | Every figure is measured again on the final source | **Not met.** The figures in docs/ name their commits, most of them from the last two hours of changes. Older ones moved to [the journal](checks/earlier-figures.md). | | |

@@ -26,7 +26,7 @@ check has such a condition too, and any ordinary run tests it at once. This has 
 ## Costs
 
 In `benchmarks.releases`, it holds 1 of 86 true fixes of WebAssembly builds, that of `second-vote-after-restart`, and no fix of raftkv. Its guard is probably the check of a stored vote's length,
-which no run fails. The gate's test of that fix expected `fixed`, and failed in 4 of 4 runs. It now expects `inconclusive`, and `clean` after the closures. A strict expected failure keeps the earlier expectation.
+which no run fails. The gate's test of that fix expected `fixed`, and failed in 4 of 4 runs. It now expects `inconclusive`, and `clean` after the closures. It allows one closure for each item, since the bug had one to three. A test of the witness alone requires exactly one. A strict expected failure keeps the earlier expectation.
 
 The experiments at first ignored the budget of the test. With expensive builds they left the search no work, and a true fix read `work_limit`, which
 `test_one_budget_bounds_all_runs` caught. None starts beyond 85% of the budget now.

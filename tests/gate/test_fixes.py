@@ -49,7 +49,8 @@ def test_true_fix_with_a_check_that_no_run_fails_is_clean_once_closed(gate, work
     campaign = gate.start_campaign(path)
     verdict = gate.wait_for_verdict(path)
     assert {reason["code"] for reason in verdict["reasons"]} == {"inconclusive"}, verdict
-    # One closure can cover several items.
+    assert all("no run takes a new condition" in reason["summary"] for reason in verdict["reasons"]), verdict
+    # The bug can have several items, and one closure covers only those that are tied to each other.
     for _ in verdict["reasons"]:
         if reasons := gate.wait_for_verdict(path)["reasons"]:
             gate.close_item(campaign, reasons[0]["item"])
