@@ -59,7 +59,7 @@ class MutantChecker(ABC, Generic[Change]):
     _run_count: ClassVar[int]
 
     def __init__(self, comparison: BuildComparison, form: Form, roles: Roles, series: TrialSeries) -> None:
-        self._comparison, self._form, self._series = comparison, form, series
+        self._comparison, self._form, self._roles, self._series = comparison, form, roles, series
         self._budget = WorkBudget(tuning.MAX_REVERSAL_WORK)
         self._mutants: Counter[_Mutant] = Counter()
         for old, new in roles.list_changed_successions():
@@ -152,7 +152,8 @@ class MutantChecker(ABC, Generic[Change]):
                 with exclude_work():
                     simulator = self._comparison.replace_culprit(form, old, *self._revert_changes(new, group))
                 if hit := self._find_old_bug(simulator):
-                    if form.has_recorded_side(hit, old):
+                    # A build that is only a suspect has no side that is known to be the faulty one.
+                    if not self._roles.is_faulty(old) or form.has_recorded_side(hit, old):
                         decisive, groups = group, []
                 elif len(group) == 1 or _summarize_run(simulator.run(form.scenario)) == expected:
                     continue
