@@ -18,7 +18,7 @@ work tree or on a commit that was later rebased, and name that commit. Targets t
 | A closed bug that returns blocks | Yes | CI | `pytest tests/cluster/test_closures.py tests/gate/test_fixes.py` |
 | No item names only a correct client, in 20 campaigns | 0 of 162 items; 14 name nobody. 7df98ba had 3 of 66 in the first 10 draws. Each campaign had 30 s on 2 executors, at a load of about 190. | 668ab439 | `python -m benchmarks.blame --parallel-campaigns 2` |
 | Stored data of earlier releases opens whole | Yes | CI | `pytest tests/cluster/test_stored_waivers.py tests/gate/test_stored_data_directory.py tests/formats` |
-| `make demo` passes 20 times in a row | 20 of 20 passed on the source of 57af1a60, in up to 10 loops at once, and then one from a wheel. A run takes 22 core-minutes. Before it, 2 of 8 failed at 668ab439 and 5682888f, both for [a broken reversal](bugs/broken-reversal-beside-a-second-culprit.md), and 1 of 18 at e00db23f, for [a shadow's condition](bugs/condition-that-only-a-shadow-reached.md). A survey of 296 items found [one more cause](bugs/report-minimized-into-a-lag-of-the-protocol.md). | 57af1a60 | `forkhunt demo --data-dir D --jobs 4`, or 8 |
+| `make demo` passes 20 times in a row | 20 of 20 passed on the source of 57af1a60, in up to 10 loops at once, and then one from a wheel. **They were not repeated** after b949fc3a, which makes the test of an undecided report stricter again. A run takes 22 core-minutes. Before it, 2 of 8 failed at 668ab439 and 5682888f, both for [a broken reversal](bugs/broken-reversal-beside-a-second-culprit.md), and 1 of 18 at e00db23f, for [a shadow's condition](bugs/condition-that-only-a-shadow-reached.md). A survey of 296 items found [one more cause](bugs/report-minimized-into-a-lag-of-the-protocol.md). | 57af1a60 | `forkhunt demo --data-dir D --jobs 4`, or 8 |
 
 ## The fleet
 
@@ -77,7 +77,7 @@ Each row is the median and range of three alternating runs on one core, against 
 |---|---|---|---|
 | Triage takes 25% of 2 core-hours on set E | **Missed:** 49, 54 and 49%, against 66, 63 and 61% at 7df98ba, in three alternating runs on 32 idle cores | 8351644f | `python -m benchmarks.score e --jobs 32 --seeds N` |
 | Set E: 29 of 30 saved, with 1.3 findings each | **Missed** in those runs: 28, 27 and 28, with 1.56 to 1.79 findings each. 7df98ba saved 27, 27 and 27, with 1.56 to 1.78. | The same | The same |
-| `make demo` takes half the time of 7df98ba | **Not timed against 7df98ba, and probably missed.** On 3 cores its tasks took 1,184 s, of which reruns had 435. [Its chain of dependent tasks](decisions/cost-of-triage.md#the-demo) alone exceeds the target. | e00db23f | `make demo` |
+| `make demo` takes half the time of 7df98ba | **Missed:** 95 s (91 to 98) against 110 (99 to 113), in three alternating runs on 32 idle cores at 42ce52ed. On 3 cores its tasks took 1,184 s, of which reruns had 435. [Its chain of dependent tasks](decisions/cost-of-triage.md#the-demo) alone exceeds the target. | e00db23f | `make demo` |
 | A daemon's analysis takes less CPU | 1.2 and 1.7 times less for two forks of NATS, and no less for four other forks, against this round's earlier commits | Just before 6f0bd66c | A script around `LocalEngine.analyze` |
 | Replays never starve the search | Beyond their first 10 core-minutes, the search gets half of the CPU | CI | `pytest tests/cluster/test_confirmation_tasks.py` |
 
@@ -125,7 +125,7 @@ Each row is the median and range of three alternating runs on one core, against 
 | Target | Result | Commit | Command |
 |---|---|---|---|
 | A quick subset runs in 2 minutes on 8 cores | 84 s for 2,487 of 5,466 tests, with a warm cache, on cores that a CI run shared | 4b8a9e00 | `make test-quick` |
-| The full CI passes three times in a row | **Not shown.** 75ef24f3 passed. e00db23f passed once, and failed once beside three demos, for [a test without its precondition](bugs/history-test-without-its-precondition.md). 8351644f had 5 failures at a load of 120 to 200, none of them by chance. 5682888f, 63e0e114 and 0b8a0203 fix three. Two tests changed: one to the minimizer's new order, and one to [a closure](bugs/partial-fix-behind-a-new-condition.md#costs). Another model read both. It found the first as strict, and the second too weak, which now also asserts its reason. | 75ef24f3, e00db23f, 8351644f | `.ci/run` |
+| The full CI passes three times in a row | **Not shown.** 75ef24f3 passed. e00db23f passed once, and failed once beside three demos, for [a test without its precondition](bugs/history-test-without-its-precondition.md). 8351644f had 5 failures at a load of 120 to 200, none of them by chance. 5682888f, 63e0e114 and 0b8a0203 fix three. Two tests changed: one to the minimizer's new order, and one to [a closure](bugs/partial-fix-behind-a-new-condition.md#costs). Another model read both. It found the first as strict, and the second too weak, which now also asserts its reason. ca0e5eb6 failed a test of a kept bug, for [a rule that was too wide](bugs/broken-reversal-beside-a-second-culprit.md). | 75ef24f3, e00db23f, 8351644f | `.ci/run` |
 | The demo passes in a fresh clone with an empty cache, from a wheel, and from a git URL | The clone and the git URL passed. The wheel's demo failed with the reason of [the broken reversal](bugs/broken-reversal-beside-a-second-culprit.md), which that commit still had. It passed at 984ac2a1. `make test` did not run with an empty cache. | ed340da2; 984ac2a1 | `make demo`; the commands of docs/commands.md, then `forkhunt demo` |
 | Every open bug has a strict expected failure and a known issue | **Partly met.** Each row of docs/known-issues.md has one. Four cases within rows have none: an edit within a message's bytes, over 16 new native conditions, a budget that ends before the check of guards, and a fix beside a larger edit in a large release. | CI | `pytest -rx` |
 | Every figure is measured again on the final source | **Not met.** The figures in docs/ name their commits, most of them from the last two hours of changes. Older ones moved to [the journal](checks/earlier-figures.md). | | |

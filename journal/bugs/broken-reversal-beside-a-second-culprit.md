@@ -18,3 +18,7 @@ trial: a bug that needs both could then never return. The test is `test_old_cons
 
 A survey of 296 items had missed this. It happened in 2 of the 8 demos after that survey, each of which has about 55 items. In the second, Go was the only
 culprit, and the old C build's own bug gave the symptom. The fix also clears that report.
+
+The first version of this rule applied to suspects too. Two rebuilds of the faulty C client under the names of the others then passed as the fix of an undecided report, which
+`test_report_on_an_unchanged_build_outlasts_...` caught. It now applies only to a build that evidence shows to be faulty. So a reversal probably holds that release
+only by breaking the build, and the known issue of rebuilds under other names is the real cause.
